@@ -33,10 +33,12 @@ constexpr std::size_t max_referral_size = 102;
 constexpr double max_request_rate = 20'000;  // Beyond it, players' requests are dropped.
 constexpr std::size_t max_listed_node_count = 128;
 
-ChannelServerOptions make_server_options(const Settings& settings) {
-  return {.sends_probes = true,
-          .idle_timeout =
-              std::max(channel_idle_timeout, scale_duration(settings.report_interval, 2.6))};
+ChannelServerOptions make_server_options(const SchedulerConfig& config) {
+  const Settings& settings = config.cluster->settings;
+  return {
+      .sends_probes = true,
+      .idle_timeout = std::max(channel_idle_timeout, scale_duration(settings.report_interval, 2.6)),
+      .max_handshake_rate = ChannelServerOptions{}.max_handshake_rate * config.rate_limit_ratio};
 }
 
 // The homes of one /24 or /48 are likely to fail together.
@@ -52,7 +54,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
         settings_(config_.cluster->settings),
         network_(network),
         random_(config_.random_seed),
-        server_(config_, make_server_options(settings_), network, *this, random_),
+        server_(config_, make_server_options(config_), network, *this, random_),
         pool_(settings_, random_),
         reputation_(pool_,
                     [this](TimePoint time, std::uint64_t id, const SourceReport& source) {
@@ -508,7 +510,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                          random_, lenders_,        ledger_.get_quotas()};
   IntroductionTokens introduction_tokens_{
       truncate_key(derive_key(config_.random_seed, "introduction"))};
-  TokenBucket request_limit_{max_request_rate, max_request_rate / 4};
+  TokenBucket request_limit_{max_request_rate * config_.rate_limit_ratio,
+                             max_request_rate* config_.rate_limit_ratio / 4};
   TokenBucket credit_limit_ = request_limit_;  // So that receipts delay no join.
   // Any node can claim to be large, so its further reports must not displace those of others.
   TokenBucket further_credit_limit_{max_request_rate / 4, max_request_rate / 16};

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "testing/harness/browser/webrtc_packets.h"
+#include "wire/channel_packet.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -11,12 +12,13 @@ namespace {
 constexpr ServerCosts edge_costs{.core_count = 6,
                                  .fixed_role_thread_fraction = 0.1,
                                  .max_queued_datagram_count = 20'000,
-                                 .received_datagram = {0.5, 1.5},
-                                 .received_message = {2.5, 0},
+                                 .received_datagram = {0.5, 3},
+                                 .received_message = {1.6, 0},
                                  .channel_handshake = {60, 110},
                                  .webrtc_handshake = {0, 240},
-                                 .sent_message_byte = {0.04, 0},
-                                 .send_call = {0.5, 5},
+                                 .sent_message = {5, 0},
+                                 .sent_message_byte = {0.003, 0},
+                                 .send_call = {0.55, 3.5},
                                  .sent_datagram = {0.05, 0.35},
                                  .sent_webrtc_datagram = {0, 0.3}};
 
@@ -25,10 +27,11 @@ constexpr ServerCosts scheduler_costs{.core_count = 2,
                                       .fixed_role_thread_fraction = 0.02,
                                       .max_queued_datagram_count = 10'000,
                                       .received_datagram = {3, 0},
-                                      .received_message = {5, 0},
-                                      .channel_handshake = {60, 0},
+                                      .received_message = {7.5, 0},
+                                      .channel_handshake = {50, 0},
                                       .webrtc_handshake = {240, 0},
-                                      .sent_message_byte = {0.06, 0},
+                                      .sent_message = {0, 0},  // Part of send_call.
+                                      .sent_message_byte = {0.01, 0},
                                       .send_call = {5, 0},
                                       .sent_datagram = {0.35, 0},
                                       .sent_webrtc_datagram = {0.3, 0}};
@@ -59,8 +62,11 @@ CpuBudget::CpuBudget(Role role, double core_count)
 void CpuBudget::charge_receive(TimePoint now, const Address& source, ByteView datagram,
                                bool is_server) {
   charge_cost(now, costs_.received_datagram, is_server);
-  if (has_packet_type(datagram, PacketType::connect))
+  // A repeated connect packet needs no further key exchange.
+  if (has_packet_type(datagram, PacketType::connect) && datagram.size() > sizeof(ConnectionId) &&
+      connection_ids_.emplace(to_string_view(datagram.subspan(1, sizeof(ConnectionId)))).second) {
     charge_cost(now, costs_.channel_handshake, is_server);
+  }
   if (is_webrtc_packet(source, datagram) &&
       static_cast<WebRtcStep>(datagram[1]) == WebRtcStep::key_exchange) {
     charge_cost(now, costs_.webrtc_handshake, is_server);
@@ -69,7 +75,11 @@ void CpuBudget::charge_receive(TimePoint now, const Address& source, ByteView da
 
 void CpuBudget::charge_message(TimePoint now, Direction direction, std::size_t size,
                                bool is_server) {
-  if (direction == Direction::received) return charge_cost(now, costs_.received_message, is_server);
+  if (direction == Direction::received) {
+    client_message_count_ += is_server ? 0 : 1;
+    return charge_cost(now, costs_.received_message, is_server);
+  }
+  charge_cost(now, costs_.sent_message, is_server);
   charge_cost(now, costs_.sent_message_byte, is_server, static_cast<double>(size));
 }
 
@@ -94,6 +104,7 @@ double CpuBudget::get_buffer_fraction(bool is_server) const {
 }
 
 void CpuBudget::collect_metrics(MetricSink& sink) const {
+  sink.add_count("handled_client_messages_total", {}, client_message_count_);
   sink.add_metric("role_thread_busy_seconds_total", {}, role_thread_.busy_duration_us / 1e6);
   sink.add_metric("all_cores_busy_seconds_total", {}, all_cores_.busy_duration_us / 1e6);
 }

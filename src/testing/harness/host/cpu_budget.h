@@ -2,6 +2,9 @@
 // the measurements behind the costs.
 #pragma once
 
+#include <string>
+#include <unordered_set>
+
 #include "base/node.h"
 #include "base/role.h"
 
@@ -22,6 +25,7 @@ struct ServerCosts {
   CpuCost received_message;
   CpuCost channel_handshake;
   CpuCost webrtc_handshake;
+  CpuCost sent_message;
   CpuCost sent_message_byte;
   CpuCost send_call;
   CpuCost sent_datagram;
@@ -68,6 +72,8 @@ class CpuBudget {
   double site_share_;
   Resource role_thread_;
   Resource all_cores_;
+  std::uint64_t client_message_count_ = 0;
+  std::unordered_set<std::string> connection_ids_;  // Of the charged handshakes.
   Address previous_destination_;
   std::size_t previous_size_ = 0;
   TimePoint previous_send_time_;

@@ -165,6 +165,7 @@ edge::EdgeConfig create_edge_config(const RunPlan& plan, Incarnation incarnation
 scheduler::SchedulerConfig create_scheduler_config(const RunPlan& plan, Incarnation incarnation) {
   auto config = create_server_config<scheduler::SchedulerConfig>(plan, incarnation);
   config.prefix_table = plan.prefix_table;
+  config.rate_limit_ratio = get_rate_limit_ratio(plan.world, incarnation.node);
   config.site_id = plan.world.get_role_index(incarnation.node);
   return config;
 }

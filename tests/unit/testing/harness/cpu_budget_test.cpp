@@ -52,6 +52,40 @@ TEST(CpuBudgetTest, IdleTimeIsNotSavedForLaterWork) {
   EXPECT_LT(budget.get_idle_time(), TimePoint{10s + 1ms});
 }
 
+TEST(CpuBudgetTest, RepeatedConnectPacketCostsNoKeyExchange) {
+  CpuBudget budget(Role::scheduler, 2);
+  const Bytes datagram(100, static_cast<std::uint8_t>(PacketType::connect));
+  budget.charge_receive({}, {}, datagram, false);
+  budget.charge_receive(TimePoint{1s}, {}, datagram, false);
+  EXPECT_LT(budget.get_idle_time(), TimePoint{1s + 10us});
+}
+
+// One second of `fogrelay-load requests --match-day 1` for a full site.
+double measure_utilization(std::uint32_t repair_count) {
+  CpuBudget budget(Role::edge, 6);
+  std::uint32_t ip = 0;
+  const auto send_datagram = [&](std::size_t size) {
+    budget.charge_send({}, Address::from_ipv4(++ip, 1), size, false);
+  };
+  const Bytes request(60, static_cast<std::uint8_t>(PacketType::sealed));
+  constexpr std::uint32_t update_count = 32'000;
+  constexpr std::uint32_t feed_and_direct_stripe_count = 480'000;
+  for (std::uint32_t index = 0; index < update_count + repair_count; ++index) {
+    budget.charge_receive({}, {}, request, false);
+    budget.charge_message({}, Direction::received, request.size(), false);
+    if (index < update_count) budget.charge_message({}, Direction::sent, 100, false);
+    send_datagram(index < update_count ? 130 : 1400);
+  }
+  for (std::uint32_t index = 0; index < feed_and_direct_stripe_count; ++index) send_datagram(1400);
+  return to_seconds(budget.get_idle_time().time_since_epoch());
+}
+
+TEST(CpuBudgetTest, EdgeSaturatesWithin25PercentOfTheRealOne) {
+  constexpr std::uint32_t real_repair_rate = 130'000;  // See journal/server-cpu-model.md.
+  EXPECT_LT(measure_utilization(real_repair_rate * 3 / 4), 1);
+  EXPECT_GT(measure_utilization(real_repair_rate * 5 / 4), 1);
+}
+
 TEST(RequestReportTest, CountsOnlySecondsWithViewers) {
   const auto timeline = nlohmann::ordered_json::parse(
       R"([{"t_s": 0, "playing": 0}, {"t_s": 1, "playing": 10}, {"t_s": 2, "playing": 30},
