@@ -27,7 +27,8 @@ class BoxRegistry {
 
   static constexpr std::size_t max_box_count =
       50'000;  // Further boxes are answered, but not listed.
-  static constexpr std::size_t max_version_count = 32;  // In metrics. The rarest become "(other)".
+  // In metrics, which then have under 200 series. The rarest become "(other)".
+  static constexpr std::size_t max_version_count = 23;
 
   // The references must outlive *this. A box with a retired token is listed, but not answered.
   BoxRegistry(Network& network, TokenLister list_tokens,
