@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "wire/messages.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::inline wire {
 
@@ -49,8 +49,5 @@ class EpochHistory {
   std::set<std::uint32_t> started_epochs_;
   std::map<std::uint32_t, SequenceNumber> last_sequences_;  // By epoch.
 };
-
-// Keeps an EdgeStatus within max_message_size.
-inline constexpr std::size_t max_status_epoch_count = 12;
 
 }  // namespace fogrelay::inline wire

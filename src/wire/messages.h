@@ -86,8 +86,7 @@ struct PlayerUpdate {
   SequenceNumber admission_sequence;  // With needs_start: the start must follow this chunk.
   // The player's session has ended. `lease` proves only that it goes first in the queue.
   bool is_rejoining = false;
-  std::optional<NatType> nat_type;   // Once known.
-  std::uint32_t playback_epoch = 0;  // Of the first chunk that the player has not released.
+  std::optional<NatType> nat_type;  // Once known.
   std::uint64_t player_id = 0;  // Random. With the viewer id, it names the session on any channel.
   bool is_leaving = false;      // Ends the session at this edge, and closes the channel.
   TrackId track_id;
@@ -112,11 +111,6 @@ struct PlayerUpdate {
   std::optional<RenditionExclusion> exclusion;
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count, for any tracks.
   std::optional<MatchId> match;              // EdgeStatus::match at the session's admission.
-};
-
-struct EpochStart {
-  std::uint32_t epoch = 0;
-  SequenceNumber predecessor;  // Of the epoch's first chunk. Not set if the origin did not know it.
 };
 
 // Why an edge does not queue a join.
@@ -146,7 +140,6 @@ struct EdgeStatus {
   Duration chunk_interval{};
   std::vector<ContentKey> keys;
   std::string overflow_url;
-  std::vector<EpochStart> epoch_starts;  // The first ones after PlayerUpdate::playback_epoch.
   // With is_unavailable or a refusal: a site whose edge is more likely to serve.
   std::optional<std::uint32_t> referral_site_id;
   Duration queue_delay{};               // How long a repair now waits at the edge.
@@ -163,8 +156,7 @@ struct EdgeStatus {
   bool is_delayed = false;  // By a queue on the edge's own link, or by a stall of the edge.
   // What the track has taken of a player's link in the last seconds. Zero: the planning rate.
   Bitrate recent_wire_rate;
-  SequenceNumber last_match_sequence;  // With StreamError::ended, if the edge knows it exactly.
-  Duration start_age{};                // Since start_sequence reached the origin. Zero: unknown.
+  Duration start_age{};  // Since start_sequence reached the origin. Zero: unknown.
   // Since the edge gave this player's admission to another player of its account.
   std::optional<Duration> takeover_age;
   std::vector<IndexUpdate> index_updates;  // They answer PlayerUpdate::index_requests.

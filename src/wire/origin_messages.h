@@ -51,6 +51,11 @@ struct OriginPoll {
   std::optional<std::uint64_t> packager_token;  // Without it, the timeline's members are ignored.
 };
 
+struct EpochStart {
+  std::uint32_t epoch = 0;
+  SequenceNumber predecessor;  // Of the epoch's first chunk. Not set if the origin did not know it.
+};
+
 struct SequenceRange {
   SequenceNumber first;
   std::uint32_t count = 0;
@@ -107,7 +112,7 @@ struct OriginStatus {
   Duration isolation_duration{};
   SequenceNumber retained_sequence;   // Earlier chunks have expired.
   std::optional<ChainEnd> chain_end;  // From a leader, and from any origin to a reader.
-  // Of the newest published epochs, in order. For an edge, only those whose first chunk is gone.
+  // Of the newest published epochs, in order. Not sent to edges, which have the index.
   std::vector<EpochStart> epoch_starts;
   // An origin started with an empty disk, and the third origin may be the only holder of published
   // chunks up to this epoch.

@@ -243,7 +243,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       ++track.sample_chunk_count;
       update_capacity();
     }
-    track.epochs.add_sequence(header.sequence);
     track.switch_points.add_chunk(header, origin_time);
     track.store.add_chunk(header, origin_time, std::move(sealed_chunk),
                           follower_.get_clock_uncertainty(now));
@@ -264,11 +263,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.tracks.add_track(header.track_id).store.mark_expired(header.sequence);
   }
 
-  void handle_epoch_start(const ChunkHeader& header) override {
-    context_.tracks.add_track(header.track_id)
-        .epochs.add_start({header.sequence.get_epoch(), header.predecessor});
-  }
-
   void handle_index_change(TimePoint /*now*/) override { has_unsaved_records_ = true; }
 
   // The origins remember what this edge has committed, for the players that miss its restart.
@@ -277,8 +271,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
   }
   void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
-    if (status.chain_end)
-      context_.tracks.add_track(status.track_id).chain_end = status.chain_end->sequence;
     context_.ledger.add_previous_commitments(
         {status.previous_committed_rate.get_bytes_per_second()}, status.previous_commitment_age);
   }

@@ -279,13 +279,10 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
     status.stored_ranges =
         to_newest_ranges(log.get_durable_set() + log.get_published_set(), poll.range_cursor);
   }
-  // A start takes less of the message than two ranges.
-  status.epoch_starts = log.list_epoch_starts(
-      std::min(max_epoch_start_count, (max_status_range_count - status.stored_ranges.size()) / 2));
-  if (poll.kind == OriginClientKind::edge) {  // An edge fetches the first chunks that still exist.
-    std::erase_if(status.epoch_starts, [&](const EpochStart& start) {
-      return log.find_chunk(SequenceNumber::from_parts(start.epoch, 0)) != nullptr;
-    });
+  if (poll.kind != OriginClientKind::edge) {
+    // A start takes less of the message than two ranges.
+    status.epoch_starts = log.list_epoch_starts(std::min(
+        max_epoch_start_count, (max_status_range_count - status.stored_ranges.size()) / 2));
   }
   if (!status.codec_headers.empty() && (poll.kind != OriginClientKind::origin ||
                                         encode_origin_message(status).size() > max_message_size)) {

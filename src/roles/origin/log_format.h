@@ -16,7 +16,7 @@
 
 #include "roles/origin/index_log.h"
 #include "wire/coding/chunk.h"
-#include "wire/messages.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::origin {
 

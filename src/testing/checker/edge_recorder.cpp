@@ -8,6 +8,7 @@
 #include "testing/checker/grant_recorder.h"
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
+#include "wire/index_record.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -100,8 +101,12 @@ class EdgeRecorder final : public GrantRecorder {
   void handle_message(RunTime now, NodeIndex index, const Address& address,
                       const EdgeStatus& status) {
     record_latest_sequence(now, status.track_id, status.latest_sequence);
-    for (const EpochStart& start : status.epoch_starts) {
-      if (start.predecessor.is_set()) record_announcement(now, status.track_id, start.predecessor);
+    for (const IndexUpdate& update : status.index_updates) {
+      for (const Bytes& signed_bytes : update.signed_records) {
+        const std::optional<SignedRecord> record = wire::parse_record(signed_bytes);
+        if (record && record->predecessor.is_set())
+          record_announcement(now, record->track_id, record->predecessor);
+      }
     }
     auto& repairs = tracks_[status.track_id].repairs;
     repairs.erase(repairs.begin(), repairs.lower_bound({status.expired_sequence.get_next(), 0}));

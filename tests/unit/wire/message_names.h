@@ -26,20 +26,20 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        other_direct_count, direct_mask, is_urgent, is_edge_only, needs_start,
                        missing_key_id, newest_key_id, played_count, skipped_count, max_delay,
                        is_queued_elsewhere, site_list, is_optional, admission_sequence,
-                       is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
-                       catalog_version, stream_name, max_rate, playback_sequence, refused_count,
-                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age,
+                       is_rejoining, nat_type, player_id, is_leaving, track_id, catalog_version,
+                       stream_name, max_rate, playback_sequence, refused_count, corrupt_count,
+                       is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
                        index_requests, match))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
                        direct_mask, latest_sequence, expired_sequence, start_sequence, stream_time,
-                       chunk_interval, keys, overflow_url, epoch_starts, referral_site_id,
-                       queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
+                       chunk_interval, keys, overflow_url, referral_site_id, queue_delay,
+                       latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
-                       stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age,
-                       takeover_age, index_updates, match, is_outside_rollout))
+                       stream_error, is_delayed, recent_wire_rate, start_age, takeover_age,
+                       index_updates, match, is_outside_rollout))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))

@@ -171,15 +171,8 @@ void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   if (track == nullptr || !update.match) return;
   const SequenceNumber last_sequence = context_.index->find_last_chunk(track->id, *update.match);
-  const IndexRecord* span = context_.index->get_chain(track->id).find_newest_record();
-  if (span != nullptr && !update.match->covers_match(span->match))
-    status.last_match_sequence = last_sequence;
   status.latest_sequence = last_sequence;
   status.expired_sequence = std::min(last_sequence, track->store.get_expired_sequence());
-  status.epoch_starts =
-      track->epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
-  std::erase_if(status.epoch_starts,
-                [&](const EpochStart& start) { return start.epoch > last_sequence.get_epoch(); });
 }
 
 const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& update) const {
@@ -287,7 +280,6 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   session.pacing_rate =
       context_.server.get_peer(peer).is_reliable() ? Bitrate{} : update.downlink_rate;
   session.playback_sequence = update.playback_sequence;
-  session.playback_epoch = update.playback_epoch;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   if (session.has_lease() || !update.is_home ||

@@ -349,7 +349,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   }
   if (session.has_lease() && session.needs_start) status.start_sequence = session.start_sequence;
   if (session.has_lease() || session.is_rejoining()) {
-    add_stream_position(context_, now, *session.track, session.playback_epoch, status);
+    add_stream_position(context_, now, *session.track, status);
   }
   if (!session.has_lease()) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);

@@ -71,7 +71,6 @@ struct EdgeSession {
   Bitrate pacing_rate;  // Of direct stripes. Zero: unpaced.
 
   // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
-  std::uint32_t playback_epoch = 0;  // These two are as in the last PlayerUpdate.
   bool is_first_join = false;
   SessionState state = SessionState::unadmitted;
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.

@@ -201,7 +201,7 @@ void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& t
   EdgeStatus& status = message.status;
   status.is_admitted = true;
   status.track_id = target.id;
-  add_stream_position(context_, now, target, status.start_sequence.get_epoch(), status);
+  add_stream_position(context_, now, target, status);
   add_keys(context_, peer, target, {}, status);
   context_.send_message(peer, message);
 }

@@ -17,9 +17,6 @@ class ChunkSequencer final : public ChunkListener {
 
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                     Bytes sealed_chunk) override;
-  void handle_epoch_start(const ChunkHeader& header) override {
-    listener_.handle_epoch_start(header);
-  }
   void handle_index_change(TimePoint now) override { listener_.handle_index_change(now); }
   void prepare_poll(OriginPoll& poll) override { listener_.prepare_poll(poll); }
   void handle_status(TimePoint now, const OriginStatus& status) override {

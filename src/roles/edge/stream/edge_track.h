@@ -4,7 +4,6 @@
 #include "roles/edge/stream/chunk_store.h"
 #include "roles/edge/stream/stream_meter.h"
 #include "roles/edge/stream/switch_points.h"
-#include "wire/epoch_history.h"
 
 namespace fogrelay::edge {
 
@@ -42,11 +41,8 @@ struct EdgeTrack {
   bool is_live = false;     // It is among its stream's renditions.
   bool has_been_live = false;
   TimePoint latest_origin_time;  // Of the newest chunk.
-  // The leader's ChainEnd. It publishes inherited chunks only together with its own first one.
-  SequenceNumber chain_end;
   ChunkStore store;
   StreamMeter meter;
-  EpochHistory epochs;
   SwitchPoints switch_points;
   std::uint64_t sample_chunk_count = 0;  // These count since the last repair sample.
   std::uint64_t sample_repair_count = 0;

@@ -14,7 +14,6 @@ constexpr Duration leader_silence_timeout = 300ms;
 constexpr Duration download_timeout = 750ms;
 constexpr Duration push_arrival_delay = 3ms;
 constexpr std::size_t max_remembered_count = 8192;
-constexpr std::size_t max_requested_epoch_count = 16;
 
 // An origin that has lost the others is as stale as one that does not answer.
 TimePoint get_quorum_time(const OriginLink& link) {
@@ -127,39 +126,20 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
                                    const OriginStatus& status) {
   exchange_index(now, link_index, status);
   if (status.role == OriginRole::recovering) return;
-  if (status.epoch > epoch_) epoch_time_ = now;
   epoch_ = std::max(epoch_, status.epoch);
   const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
   if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
   cluster_overload_.merge_ages(now, status.overload);
   add_catalog_tracks(now);
   listener_.handle_status(now, status);
-  Track& status_track = tracks_.at(status.track_id);
-  for (const EpochStart& start : status.epoch_starts) {
-    // The origin's list can be ahead of the first chunk that it receives.
-    if (start.epoch > status_track.latest_header.sequence.get_epoch()) break;
-    listener_.handle_epoch_start({.sequence = SequenceNumber::from_parts(start.epoch, 0),
-                                  .predecessor = start.predecessor,
-                                  .track_id = status.track_id});
-  }
-  if (now - answered_time_ >= answer_timeout) {
-    has_caught_up_ = false;
-    for (auto& [track_id, track] : tracks_) {
-      for (const std::uint32_t epoch : std::exchange(track.requested_epochs, {})) {
-        request_epoch_start(now, track_id, epoch);
-      }
-    }
-  }
+  if (now - answered_time_ >= answer_timeout) has_caught_up_ = false;
   answered_time_ = std::max(answered_time_, quorum_time);
-  // A follower does not know which chunks the previous leader has left, and a new leader publishes
-  // them with its first own. Without input, they soon become too old to play.
-  const bool has_no_playable_inheritance =
-      status.published_sequence.get_epoch() == epoch_ || now - epoch_time_ > history_duration_ ||
-      (status.chain_end && status.chain_end->sequence == status.published_sequence);
-  if (status.role == OriginRole::leader && status.epoch == epoch_ && has_no_playable_inheritance) {
+  // A new leader may still publish the chunks that it has inherited.
+  if (status.role == OriginRole::leader && status.epoch == epoch_ && status.chain_end &&
+      status.chain_end->sequence == status.published_sequence) {
     confirmation_time_ = std::max(confirmation_time_, quorum_time);
   }
-  const SequenceNumber latest = status_track.latest_header.sequence;
+  const SequenceNumber latest = tracks_.at(status.track_id).latest_header.sequence;
   if (status.published_sequence <= latest) return;
   // The chunks of a short outage may be about to miss their deadline, so they do not wait for the
   // newest one to name them.
@@ -188,15 +168,6 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   index_.add_chunk(header.track_id, header.sequence, header.key_id);
   const bool is_latest = header.sequence > track.latest_header.sequence;
   const std::uint32_t epoch = header.sequence.get_epoch();
-  if (header.sequence.get_index() == 0) {
-    listener_.handle_epoch_start(header);
-    track.requested_epochs.erase(epoch);
-    if (header.predecessor.is_set()) {
-      request_epoch_start(now, header.track_id, header.predecessor.get_epoch());
-    }
-  } else if (epoch > track.latest_header.sequence.get_epoch()) {
-    request_epoch_start(now, header.track_id, epoch);
-  }
   if (is_latest) track.latest_header = header;
   std::optional<TimePoint> origin_time = client_.get_clocks().find_origin_time(header);
   // The announcement of a new epoch can be lost. The next poll then supplies its clock.
@@ -213,18 +184,6 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   } else {
     listener_.handle_expired_chunk(header);
   }
-}
-
-// The predecessor of an epoch's first chunk tells players which earlier chunks they have missed.
-void OriginFollower::request_epoch_start(TimePoint now, TrackId track_id, std::uint32_t epoch) {
-  Track& track = tracks_.at(track_id);
-  const ChunkId chunk_id{track_id, SequenceNumber::from_parts(epoch, 0)};
-  if (!needs_chunk(chunk_id)) return;
-  track.requested_epochs.insert(epoch);
-  if (track.requested_epochs.size() > max_requested_epoch_count) {
-    track.requested_epochs.erase(track.requested_epochs.begin());
-  }
-  client_.request_chunk(now, {chunk_id, source_index_, 0us, history_duration_});
 }
 
 // Indices are consecutive within an epoch, so a gap is fetched a window at a time.

@@ -19,9 +19,6 @@ class ChunkListener {
   // header.origin_time on the edge's clock.
   virtual void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                             Bytes sealed_chunk) = 0;
-  // Called for an epoch's first chunk, even if that is too old for handle_chunk. If it has expired,
-  // `header` has only the track, the sequence and the predecessor, and the call repeats.
-  virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
   // Called instead of handle_chunk for a chunk that fills a gap, but is too old for it.
   virtual void handle_expired_chunk(const ChunkHeader& /*header*/) {}
   // Called when the stream index has a new record.
@@ -80,7 +77,6 @@ class OriginFollower final : private OriginClientListener {
   struct Track {
     ChunkHeader latest_header;
     Duration latest_age{};
-    std::set<std::uint32_t> requested_epochs;  // Their first chunk has not arrived.
     std::set<SequenceNumber> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
   };
@@ -92,7 +88,6 @@ class OriginFollower final : private OriginClientListener {
   void exchange_index(TimePoint now, std::size_t link_index, const OriginStatus& status);
   void add_catalog_tracks(TimePoint now);
   void send_polls(TimePoint now);
-  void request_epoch_start(TimePoint now, TrackId track_id, std::uint32_t epoch);
   void request_predecessors(TimePoint now, const ChunkHeader& header, Duration lifetime);
 
   Duration history_duration_;
@@ -105,7 +100,6 @@ class OriginFollower final : private OriginClientListener {
   TimePoint confirmation_time_ = infinite_past;
   bool has_caught_up_ = false;
   std::uint32_t epoch_ = 0;
-  TimePoint epoch_time_;          // When an origin first reported epoch_.
   std::size_t source_index_ = 0;  // The origin that was last heard.
   OverloadHistory local_overload_;
   OverloadHistory cluster_overload_;

@@ -5,7 +5,7 @@
 namespace fogrelay::edge {
 
 void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTrack& track,
-                         std::uint32_t playback_epoch, EdgeStatus& status) {
+                         EdgeStatus& status) {
   const ChunkStore& store = track.store;
   status.latest_sequence = store.get_latest_header().sequence;
   status.expired_sequence = store.get_expired_sequence();
@@ -19,10 +19,6 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
   status.chunk_interval = track.meter.get_chunk_interval();
   if (const double ratio = track.meter.get_recent_cost_ratio(); ratio < 1)
     status.recent_wire_rate = (track.get_stream_rate() * ratio).to_bitrate();
-  // A player that has no position yet may start just before the latest epoch.
-  const std::uint32_t epoch =
-      playback_epoch != 0 ? playback_epoch : status.latest_sequence.get_epoch() - 1;
-  status.epoch_starts = track.epochs.list_starts_after(epoch, max_status_epoch_count);
 }
 
 void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,

@@ -501,9 +501,11 @@ TEST(LoneOriginChainTest, NewEdgeLearnsTheStartOfAnEpochWhoseFirstChunkHasExpire
   cluster.start_node(1);
   cluster.run_for(3s);
   ASSERT_FALSE(cluster.get_host(0).origin->find_stored_chunk({}, first_header.sequence));
-  EXPECT_THAT(
-      cluster.get_edge(0).epoch_predecessors,
-      testing::Contains(std::pair{first_header.sequence.get_epoch(), first_header.predecessor}));
+  const IndexRecord* record =
+      cluster.get_edge(0).follower->get_index().find_epoch_end({}, first_header.predecessor);
+  ASSERT_NE(record, nullptr);
+  EXPECT_EQ(record->first_sequence, first_header.sequence);
+  EXPECT_EQ(record->predecessor, first_header.predecessor);
 }
 
 TEST(LoneOriginChainTest, LeavesAnEpochOfWhichALaterEdgeHasMoreChunks) {

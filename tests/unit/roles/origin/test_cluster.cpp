@@ -128,7 +128,6 @@ void TestCluster::start_node(std::size_t index) {
     host.follower.reset();
     host.received_chunks.clear();
     host.received_chunk_ids.clear();
-    host.epoch_predecessors.clear();
     host.identity = std::make_unique<ClientIdentity>(keys, random);
     host.follower = std::make_unique<edge::OriginFollower>(
         *cluster_info_, origin_addresses_, *host.identity, host, host, host.get_local_time());

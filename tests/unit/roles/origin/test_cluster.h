@@ -67,9 +67,6 @@ class TestHost final : public Network, public edge::ChunkListener {
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                     Bytes sealed_chunk) override;
-  void handle_epoch_start(const ChunkHeader& header) override {
-    epoch_predecessors[header.sequence.get_epoch()] = header.predecessor;
-  }
   void prepare_poll(OriginPoll& poll) override {
     if (timeline_cursor) poll.packager_token = test_packager_token;
     poll.timeline_cursor = timeline_cursor;
@@ -115,7 +112,6 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::unique_ptr<Node> reader;
   std::map<SequenceNumber, ReceivedChunk> received_chunks;  // Of options.track_id.
   std::set<ChunkId> received_chunk_ids;
-  std::map<std::uint32_t, SequenceNumber> epoch_predecessors;
   std::optional<TimelineCursor> timeline_cursor;  // Set it to poll like a packager.
   std::vector<std::string> log_messages;
 };
