@@ -59,3 +59,54 @@ every missing object, and find 5 passed.
 
 Real packagers under these faults, HLS parts under faults, CMAF rendition switches under faults, HTTPS sources, browsers, load,
 multicast, the Debian packages and systemd, full disks, and an upgrade with a packager.
+
+# Second pass: the index, the playback log, receipts and the limits
+
+The programs were from `b98e7396`, `20e07334` and `f02f8d14`. **The fixes below were not rerun on real processes.**
+
+## Finds of the second pass
+
+| | Trigger | Result | Without the trigger | State |
+|---|---|---|---|---|
+| 9 | A scheduler starts on an old disk, restores its day file, and restarts again | The old checkpoint overwrites the file. For 60 s, `fleet export` exits with 0 and has 12.8 of 17.8 MB | Exact | Changed in `a69415ce` |
+| 10 | A scheduler with an empty disk cannot reach the next site | `fleet export` exits with 0 and has 8.9 of 17.8 MB | Exact | Changed in `a69415ce` |
+| 11 | A standby lacks the input of one rendition | `preflight` exits with 0 | Exits with 1 if it lacks all | Changed in `a69415ce` |
+| 12 | An unmodified player's downlink fails for 2 s of every 3 s | False verdicts of an overused lease: 212 to 275 skips in 150 s, against 106 to 129 with 0.3.0 | No verdict with up to 60% loss, a policer, or 4 s of every 8 s | Changed in `5167521a` |
+| 13 | The origin is unreachable at `end-match` | The command exits with 0. A player logs 58 skips, most of them for the break | 7 skips if the origin gets the control | The manual states it |
+| 14 | The account changes while the player is paused | `sessions` lacks 16 to 38 plays of that player | Exact | Open. The old session's last update is probably lost |
+
+## What held in the second pass
+
+- All 154 reproduction scripts of earlier bugs pass, apart from those for overload, which did not run. Four needed the source tree
+  beside the program, and 13 an upgrade step: the pull secret at origins (10), `?sources=` (2), and protocol version 3 (1).
+- The five reproductions of broken promises of 0.3.0 pass, one run each.
+- Twelve runs with seeded faults, with one or three origins, played about 120,000 chunks. None was wrong, reordered, doubled or
+  missed without a log entry. No change of account omitted a frame, and eight drains of a full cluster harmed nobody.
+- The checker's other reports had these causes. An edge's crash at a session's end loses its minute, which the manual now says. `end-match` took
+  effect about 3 s late while a scheduler was paused. Not traced: edge exports of up to 114% under link faults, where the counter omits
+  TCP; fog exports of 97% with paused players; and 2 and 4 plays missing from `sessions` under link faults.
+- Two further runs were discarded, because they restarted players, which the harness does not support.
+- `fetch --output` had each frame once after stalls, also with a rotation, a break, a leader's crash or a slow failover.
+- Four players of one account outlasted a break, crashes and pauses of all edges, and 24 crashes of the app. A fifth stopped within 14 s.
+- Through nginx, a revoked account and the previous match's URL got no new segment after 16 s, with the first packager isolated, killed or paused.
+- `preflight` failed under twelve other faults, and the cluster admitted the 30 viewers that it predicted. `set-rollout` caused no skip.
+- The state of 0.3.0 opened whole again, with one and with three origins.
+
+## The changed tests since `571c741a`
+
+| Test | Verdict |
+|---|---|
+| The three stress floors | As strict. Seeds 1 to 6 of `edge-only-surge` carry 482.8, and 480.8 with 0.3.0. The other two were not measured again |
+| `SessionCountTest`, `test_match_gets_no_bytes_of_the_previous_one` | Stricter: exact sums, and no expected failure |
+| `LeaderWithOneLateRenditionDoesNotMisalignItsSuccessor` | Weaker, and justified: new tests require no loss, and keep 1 s at a skew of 0.8 s |
+| `wait_not_reported`, and the exemptions for controls | Justified: each needs a delayed answer, a command or a change of account |
+| `PlayerReleasesNoChunkOfTheBreakIfTheOriginAppliesTheEndLate` | Inverted, which is find 13. It should still limit the played chunks |
+| `LeavesTheReserveOfSmallFullEdges` | Weaker: nothing limits the further viewers. Both successors should allow at most 2 |
+| `PolicerLowersOnceAlthoughItBuildsNoQueue` | Weaker: nothing limits the skips. It should bound them, and allow none in the last 5 s |
+| `ConsecutivePollsReportEveryOpenRange` | Rightly deleted, but no test now restarts a packager with several open ranges |
+| `VirtualDisk` | Weaker: a write that starts with an index record has no jitter. A second generator would keep the seeds too |
+| The ledger's limit by used slots | Deleted with [that limit](receipts.md) |
+
+## Not reached in the second pass
+
+Overload, CMAF, the CDN fallback in a browser, modified clients, full disks under receipts, links with a delay, and all commits after `f02f8d14`.
