@@ -81,7 +81,7 @@ double measure_utilization(std::uint32_t repair_count) {
 }
 
 TEST(CpuBudgetTest, EdgeSaturatesWithin25PercentOfTheRealOne) {
-  constexpr std::uint32_t real_repair_rate = 130'000;  // See journal/server-cpu-model.md.
+  constexpr std::uint32_t real_repair_rate = 120'000;  // See journal/server-cpu-model.md.
   EXPECT_LT(measure_utilization(real_repair_rate * 3 / 4), 1);
   EXPECT_GT(measure_utilization(real_repair_rate * 5 / 4), 1);
 }
