@@ -53,3 +53,22 @@ def test_origin_gets_no_end_match_that_no_edge_has_confirmed(start_cluster):
     cluster.kill_member(edge)
     assert Operator(cluster).send_control("end-match", check=False).returncode == 1
     assert origin.get_metrics()["origin_track_match_ended"] == 0
+
+
+def test_end_match_fails_until_an_origin_confirms_it(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    cluster.kill_member(origin)
+    result = operator.send_control("end-match", "--stream", "main", check=False)
+    assert result.returncode == 1
+    assert "end-match: confirmed by" in result.stdout
+    failure, cause = result.stderr.splitlines()
+    assert "origin" in failure and "refused" in failure
+    assert "no origin confirmed end-match" in cause
+
+    cluster.restart_member(origin)
+    operator.wait_until_ready(origin)
+    assert operator.send_control("end-match", "--stream", "main").stderr == ""
+    wait_until(
+        lambda: origin.get_metrics()["origin_track_match_ended"] == 1, "end-match at the origin"
+    )

@@ -54,6 +54,12 @@ ServerReply parse_reply(const AdminEndpoint& endpoint, const HttpResult& result)
   }
 }
 
+ServerReply make_reply(const AdminEndpoint& endpoint, const HttpResult& result,
+                       const ReplyParser& parse_result = parse_reply) {
+  if (result.status_code == 200) return parse_result(endpoint, result);
+  return {.endpoint = endpoint, .error = describe_failure(result)};
+}
+
 std::vector<ServerReply> run_exchanges(boost::asio::io_context& context,
                                        const std::vector<AdminEndpoint>& endpoints,
                                        const Exchange& start_exchange,
@@ -65,9 +71,7 @@ std::vector<ServerReply> run_exchanges(boost::asio::io_context& context,
     if (started_count == endpoints.size()) return;
     const std::size_t index = started_count++;
     start_exchange(endpoints[index], [&, index](const HttpResult& result) {
-      replies[index] = result.status_code == 200 ? parse_result(endpoints[index], result)
-                                                 : ServerReply{.endpoint = endpoints[index],
-                                                               .error = describe_failure(result)};
+      replies[index] = make_reply(endpoints[index], result, parse_result);
       start_next();
     });
   };
@@ -195,15 +199,19 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
   const ControlSender sender{context, credential, "/control?signature=" + control.signature,
                              control.text, timeout};
   bool is_confirmed = false;
+  std::vector<ServerReply> origin_replies;
   const auto notify_secondaries = [&](const HttpResult& result) {
     if (request.action != ControlAction::end_match || result.status_code != 200 ||
         std::exchange(is_confirmed, true))
       return;
-    for (const AdminEndpoint& endpoint : origins)
-      sender.start_attempt(
-          endpoint, [](const HttpResult&) {}, 1);
+    for (const AdminEndpoint& origin : origins) {
+      const auto store_reply = [&origin_replies, &origin](const HttpResult& origin_result) {
+        origin_replies.push_back(make_reply(origin, origin_result));
+      };
+      sender.start_attempt(origin, store_reply, 1);
+    }
   };
-  return run_exchanges(
+  std::vector<ServerReply> replies = run_exchanges(
       context, endpoints,
       [&](const auto& endpoint, const ResultHandler& finish) {
         const auto handle_result = [&notify_secondaries, finish](const HttpResult& result) {
@@ -213,6 +221,8 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
         sender.start_attempt(endpoint, handle_result, 1);
       },
       sender.body.size());
+  std::ranges::move(origin_replies, std::back_inserter(replies));
+  return replies;
 }
 
 void fetch_revoked_ids(std::vector<ServerReply>& replies, const OperatorCredential& credential,

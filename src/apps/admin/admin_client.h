@@ -26,7 +26,7 @@ struct ServerReply {
                                                       Duration timeout);
 // A reply with a status confirms that the server has applied and stored `request`. Its version
 // comes from `endpoints` and `origins`. After the first confirmation of end-match, `origins` get it
-// too, and their replies are ignored.
+// too, and their replies follow those of `endpoints`.
 [[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                                     const OperatorCredential& credential,
                                                     const ControlRequest& request, Duration timeout,

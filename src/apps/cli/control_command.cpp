@@ -119,6 +119,20 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
+// The match ends where the leader applies end-match. Returns false, and prints the cause, if no
+// origin has confirmed it. One is enough, so that a standby's failure does not fail the command.
+bool check_origin_confirmation(const std::vector<admin::ServerReply>& origin_replies) {
+  if (std::ranges::any_of(origin_replies,
+                          [](const auto& reply) { return reply.status.has_value(); }))
+    return true;
+  print_failures(origin_replies);
+  fmt::print(
+      stderr,
+      "fogrelay: no origin confirmed end-match. Until one has it, players count the chunks "
+      "of the break as part of the match. Repeat the command when an edge and an origin answer\n");
+  return false;
+}
+
 int send_request(const admin::OperatorConfig& config, const ControlRequest& request) {
   const ControlAction action = request.action;
   std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
@@ -131,8 +145,10 @@ int send_request(const admin::OperatorConfig& config, const ControlRequest& requ
   }
   std::vector<admin::AdminEndpoint> origins = config.endpoints;
   std::erase_if(origins, [](const auto& endpoint) { return endpoint.name.role != Role::origin; });
-  const auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
-                                           admin_request_timeout, origins);
+  auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
+                                     admin_request_timeout, origins);
+  const std::vector origin_replies(replies.begin() + std::ssize(endpoints), replies.end());
+  replies.resize(endpoints.size());
   const std::size_t failure_count = print_failures(replies);
   const Role role = endpoints.front().name.role;
   const bool has_one_role = role == endpoints.back().name.role;
@@ -141,7 +157,9 @@ int send_request(const admin::OperatorConfig& config, const ControlRequest& requ
              has_one_role ? get_role_name(role) : "server");
   const bool lacks_sites =
       endpoints.back().name.role != Role::origin && print_unlisted_sites(config, replies) > 0;
-  return failure_count == 0 && !lacks_sites ? 0 : 1;
+  const bool lacks_origin =
+      action == ControlAction::end_match && !check_origin_confirmation(origin_replies);
+  return failure_count == 0 && !lacks_sites && !lacks_origin ? 0 : 1;
 }
 
 // Servers accept requests of up to 256 KiB.
