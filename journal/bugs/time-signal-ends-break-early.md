@@ -11,4 +11,4 @@ a restarted packager restores it.
 
 **Cost.** The section appears in one tag for each.
 
-**Test.** `SpliceCueTest.ATimeSignalHasOneCueForEachSegmentationDescriptor` and `DateRangesTest.RestoresEachSpliceOutOfOneSection`.
+**Test.** `SpliceCueTest.ATimeSignalHasOneCueForEachSegmentationDescriptor` and `LadderServiceTest.ARestartedPackagerRestoresEachOpenRange`.

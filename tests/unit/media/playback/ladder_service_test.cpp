@@ -39,6 +39,18 @@ struct Encoder {
   bool has_splice_stream = false;
   bool starts_break = false;  // These two apply to its next frame.
   bool ends_break = false;
+  // The event ID and the type of each segmentation descriptor of a time_signal in its next frame.
+  std::vector<std::pair<std::uint8_t, std::uint8_t>> segmentations;
+
+  Bytes build_time_signal() {
+    Bytes body{
+        0, 0, 0xff, 0xff, 0xff, 6, 0x7f, 0, static_cast<std::uint8_t>(17 * segmentations.size())};
+    for (const auto& [event_id, type] : std::exchange(segmentations, {})) {
+      append_bytes(
+          body, Bytes{2, 15, 'C', 'U', 'E', 'I', 0, 0, 0, event_id, 0x7f, 0xbf, 0, 0, type, 0, 0});
+    }
+    return builder.build_section(0x200, 0xfc, body);
+  }
 
   Bytes build_tables_with_splice_stream() {
     Bytes packets = builder.build_tables(
@@ -50,6 +62,7 @@ struct Encoder {
       append_bytes(packets, builder.build_section(0x200, 0xfc, immediate_splice));
       starts_break = ends_break = false;
     }
+    if (!segmentations.empty()) append_bytes(packets, build_time_signal());
     return packets;
   }
 
@@ -787,6 +800,39 @@ TEST_P(LadderServiceTest, ARestartedPackagerListsTheBreakInProgress) {
   start_packager();
   replay_log(4, 32s, /*has_loss=*/true);
   EXPECT_EQ(get_date_ranges(4), "");
+}
+
+TEST_P(LadderServiceTest, ARestartedPackagerRestoresEachOpenRange) {
+  constexpr std::uint8_t break_start = 0x22;
+  constexpr std::uint8_t advertisement_start = 0x30;
+  constexpr std::uint8_t advertisement_end = 0x31;
+  const auto restart_and_compare = [&] {
+    packagers.resize(1);
+    start_packager();
+    replay_log(1, 32s, /*has_loss=*/true);
+    EXPECT_EQ(get_date_ranges(1), get_date_ranges(0));
+    return get_date_ranges(1);
+  };
+  encoders[0].has_splice_stream = true;
+  run_for(4s);
+  encoders[0].segmentations = {{2, break_start}, {3, advertisement_start}};
+  run_for(4s);
+  encoders[0].starts_break = true;  // Its event ID is 1.
+  run_for(50s);                     // Both sections precede the replayed chunks.
+  std::string tags = restart_and_compare();
+  EXPECT_EQ(std::ranges::count(tags, '\n'), 3);
+  EXPECT_THAT(tags, testing::AllOf(HasSubstr("ID=\"1-"), HasSubstr("ID=\"2-"), HasSubstr("ID=\"3-"),
+                                   Not(HasSubstr("DURATION"))));
+
+  encoders[0].segmentations = {{3, advertisement_end}};
+  run_for(4s);
+  EXPECT_THAT(get_date_ranges(1),
+              testing::ContainsRegex("ID=\"3-[^\n]*,DURATION=54.000,SCTE35-IN"));
+  EXPECT_EQ(get_date_ranges(1), get_date_ranges(0));
+  run_for(50s);
+  tags = restart_and_compare();
+  EXPECT_EQ(std::ranges::count(tags, '\n'), 2);
+  EXPECT_THAT(tags, testing::AllOf(HasSubstr("ID=\"1-"), HasSubstr("ID=\"2-")));
 }
 
 TEST_P(LadderServiceTest, APackagerThatSkipsASpliceInLeavesNoBreakOpen) {
