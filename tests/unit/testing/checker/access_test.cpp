@@ -44,6 +44,17 @@ class AccessTest : public ScriptedRun {
       get_node(player).record_skip(now, get_sequence(index), SkipReason::deadline);
     }
   }
+  void skip_chunks_late(RunTime now, std::uint32_t first, std::uint32_t end) {
+    for (std::uint32_t index = first; index < end; ++index)
+      get_node(player).record_late_skip(now, {}, get_sequence(index), SkipReason::deadline);
+  }
+  // The origin gets end-match only at `origin_time`, together with start-match.
+  void end_and_start_match(RunTime origin_time) {
+    execute_command({5s, end_match}, {edge, second_edge, scheduler});
+    execute_command({6s, end_match, /*is_undo=*/true}, {edge, second_edge, scheduler});
+    for (const std::uint32_t index : {0, 1})
+      get_recorder().record_control_receipt({origin_time, origin, index, /*is_confirmed=*/true});
+  }
   void refuse_chunks(std::uint32_t first, std::uint32_t end) {
     for (std::uint32_t index = first; index < end; ++index) {
       for (const NodeIndex peer : {edge, second_edge}) {
@@ -96,6 +107,38 @@ TEST_F(AccessTest, LastChunksOfAMatchMayBeLoggedAfterItsEndButOnlyOnce) {
   report_notice(7s, PlayerNotice::ended);
   skip_chunks(7500ms, 46, 49);
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_logged_twice", 1}}));
+}
+
+TEST_F(AccessTest, LateSkipMustNameAMissingChunkOnce) {
+  execute_command({5s, end_match});
+  refuse_chunks(45, 49);
+  skip_chunks(7s, 45, 47);
+  report_notice(7s, PlayerNotice::ended);
+  skip_chunks_late(7500ms, 47, 49);
+  for (const std::uint32_t index : {44, 46, 48}) skip_chunks_late(7600ms, index, index + 1);
+  skip_chunks_late(10s, 70, 71);
+  EXPECT_EQ(finish_at(11s), (RuleCounts{{"skip_logged_between_matches", 1},
+                                        {"skip_logged_for_played_chunk", 1},
+                                        {"skip_logged_twice", 2}}));
+}
+
+TEST_F(AccessTest, LateSkipMustHaveBeenRequested) {
+  execute_command({5s, end_match});
+  report_notice(7s, PlayerNotice::ended);
+  skip_chunks_late(7500ms, 45, 49);
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"no_edge_asked", 4}}));
+}
+
+TEST_F(AccessTest, NextMatchIsNotDueAfterAChunkThatPrecedesTheEndAtTheOrigin) {
+  end_and_start_match(/*origin_time=*/8s);
+  play_chunks(player, 45, 79);
+  EXPECT_THAT(finish_at(14s), IsEmpty());
+}
+
+TEST_F(AccessTest, NextMatchIsDueAfterAChunkThatFollowsTheEndAtTheOrigin) {
+  end_and_start_match(/*origin_time=*/7s);
+  play_chunks(player, 45, 79);
+  EXPECT_EQ(finish_at(14s), (RuleCounts{{"skip_not_logged", 30}}));
 }
 
 TEST_F(AccessTest, LastChunksOfAMatchMustBeRequested) {
