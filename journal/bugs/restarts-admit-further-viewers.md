@@ -9,3 +9,4 @@ all eight. The test had the only start time that passed. No viewer skipped in an
 **Cause.** Not traced. The further viewers may use the reserve, or the cluster may not have been full at the first count.
 
 **Tests.** `KeepsEveryViewerOfSmallFullEdges` has the expectations that hold, and `OpenBugLeavesTheReserveOfSmallFullEdges` the equality.
+Both fail if the excess is above 2.

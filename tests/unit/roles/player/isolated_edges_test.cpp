@@ -18,8 +18,10 @@ class IsolatedEdgesTest
     const TestNode& reference = reference_cluster.add_player();
     reference_cluster.run_for(8s + end_delay);
     due_count = reference.played_count;
+    due_last_sequence = reference.last_sequence;
     reference_cluster.run_for(2500ms);
     late_due_count = reference.played_count;
+    late_last_sequence = reference.last_sequence;
 
     cluster.run_for(8s);
     ASSERT_GT(player.played_count, 0);
@@ -38,7 +40,9 @@ class IsolatedEdgesTest
   const TestNode& player = cluster.add_player();
   TimePoint outage_end_time;
   int due_count = 0;
-  int late_due_count = 0;  // At outage_end_time.
+  SequenceNumber due_last_sequence;
+  int late_due_count = 0;  // These two are of 2.5 s after `end-match`.
+  SequenceNumber late_last_sequence;
 };
 
 TEST_P(IsolatedEdgesTest, PlayerReleasesExactlyTheChunksOfTheMatch) {
@@ -54,6 +58,20 @@ TEST_P(IsolatedEdgesTest, MatchEndsWhereAnOriginThatAppliesTheEndLateRecordsIt) 
   cluster.advance_match("main", 1);
   cluster.run_for(10s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_GE(player.played_count + player.skipped_count, late_due_count);
+  EXPECT_LE(player.played_count + player.skipped_count, late_due_count + 1);
+  EXPECT_LE(player.last_sequence, late_last_sequence.get_next());
+}
+
+// The outage lasts beyond the deadline of the last chunk that the origin seals in the match.
+TEST_P(IsolatedEdgesTest, PlayerPlaysNothingAfterEndMatchIfNoEdgeDelivers) {
+  const TimePoint origin_end_time = std::exchange(outage_end_time, outage_end_time + 4s);
+  cluster.run_for(origin_end_time - cluster.get_time());
+  cluster.advance_match("main", 1);
+  cluster.run_for(16s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_LE(player.played_count, due_count + 1);
+  EXPECT_LE(player.last_sequence, due_last_sequence.get_next());
   EXPECT_GE(player.played_count + player.skipped_count, late_due_count);
   EXPECT_LE(player.played_count + player.skipped_count, late_due_count + 1);
 }

@@ -356,14 +356,19 @@ std::ptrdiff_t count_admissions_during_restarts(Duration start_delay) {
   return count_playing() - initial_count;
 }
 
+// The excess of journal/bugs/restarts-admit-further-viewers.md must not grow.
+const auto is_known_excess = testing::AllOf(testing::Ge(0), testing::Le(2));
+
 TEST(RepeatedRestartTest, KeepsEveryViewerOfSmallFullEdges) {
-  EXPECT_GE(count_admissions_during_restarts(0ms), 0);
+  EXPECT_THAT(count_admissions_during_restarts(0ms), is_known_excess);
 }
 
 // journal/bugs/restarts-admit-further-viewers.md
 TEST(RepeatedRestartTest, OpenBugLeavesTheReserveOfSmallFullEdges) {
-  const std::ptrdiff_t admission_count =
-      std::max(count_admissions_during_restarts(37ms), count_admissions_during_restarts(111ms));
+  const std::array admission_counts{count_admissions_during_restarts(37ms),
+                                    count_admissions_during_restarts(111ms)};
+  EXPECT_THAT(admission_counts, testing::Each(is_known_excess));
+  const std::ptrdiff_t admission_count = std::ranges::max(admission_counts);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admission_count, 0), "admission_count");
 }
 

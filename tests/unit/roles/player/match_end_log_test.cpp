@@ -342,23 +342,36 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
   EXPECT_EQ(count_released_chunks(11s), expected_count);
 }
 
-TEST(RelayedIndexTest, PlayerWithoutEdgesLogsTheEndOfAnEpochThatFogNodesName) {
+// The origin restarts during a player's outage, which ends only for fog nodes, and too late for the
+// first chunk of the new epoch. Returns the number of chunks that the player does not log.
+int count_unlogged_chunks(bool drops_index_records) {
+  constexpr std::size_t max_size_without_records = 128;  // Of a subscription_status packet.
   SmallCluster cluster{{}, 80, 24, 2};
   const TestNode& reference = cluster.add_player();
   TestNode& player = cluster.add_player();
   cluster.run_for(8s);
-  ASSERT_EQ(player.played_count, reference.played_count);
+  EXPECT_EQ(player.played_count, reference.played_count);
   player.filter_datagram = drop_datagram;
   cluster.run_for(1s);
   cluster.start_origin();
-  cluster.run_for(2s);
-  player.filter_datagram = [&](const Address& source, Bytes&) { return !cluster.is_edge(source); };
+  cluster.run_for(4s);
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    const bool has_index_records = has_packet_type(datagram, PacketType::subscription_status) &&
+                                   datagram.size() > max_size_without_records;
+    return !cluster.is_edge(source) && !(drops_index_records && has_index_records);
+  };
   cluster.run_for(3s);
   cluster.stop_input();
   cluster.run_for(4s);
   EXPECT_GT(player.skipped_count, 18);
-  EXPECT_EQ(player.played_count + player.skipped_count,
-            reference.played_count + reference.skipped_count);
+  return reference.played_count + reference.skipped_count - player.played_count -
+         player.skipped_count;
+}
+
+TEST(RelayedIndexTest, PlayerWithoutEdgesLogsTheEndOfAnEpochThatFogNodesName) {
+  EXPECT_EQ(count_unlogged_chunks(/*drops_index_records=*/false), 0);
+  // Only the relayed records name the chunks of the old epoch's last second.
+  EXPECT_GE(count_unlogged_chunks(/*drops_index_records=*/true), 15);
 }
 
 TEST(NextMatchGapTest, OriginRestartInABreakWithoutInputCausesNoGap) {
