@@ -16,3 +16,7 @@ repairs, and a refused train counts only once playback has passed the playout de
 `PolicerLowersOnceAlthoughItBuildsNoQueue` also expected no skip under a policer of 3 Mbps, and passed by its timing alone. Over 40
 start times, 37 ms apart, the viewer skipped in 33 runs before [receipts](../receipts.md) changed the sizes of some messages, and in 35
 after, when the test's own start time was among them. That expectation is now `OpenBugPolicerAboveTheNextRenditionCausesNoSkip`, over ten start times.
+
+Both tests limit each run to 8 skips, allow none in the last 5 of its 12 s, and allow no omitted or repeated frame without a skip. The
+limit is the worst of the ten runs at `11c19e83`: 0, 0, 1, 0, 6, 7, 8, 3, 1 and 2. At `a69415ce`, with other message sizes, the worst was 5.
+Of 30 further start times there, the worst was 6, and one run had its only skip in the last 5 s.

@@ -138,12 +138,28 @@ TEST(SlowLineTest, LossAndShortOutagesOfAFastLineLowerNothing) {
   EXPECT_THAT(player.renditions, ElementsAre(Pair(4000, admission)));
 }
 
+// Limits the player's line to 3 Mbps for 12 s. Expects few skips, none of them in the last 5 s, and
+// no omitted or repeated frame without a skip.
+void run_with_policer(SmallCluster& cluster, TestNode& player) {
+  constexpr int max_skipped_count = 8;  // journal/bugs/policed-viewer-skips-before-switch.md
+  player.downlink = TokenBucket{Bitrate::from_mbps(3).get_bytes_per_second(), 16'000};
+  cluster.run_for(7s);
+  EXPECT_LE(player.skipped_count, max_skipped_count);
+  EXPECT_LE(player.frame_jump_count, player.skipped_count);
+  const int played_count = player.played_count;
+  const int skipped_count = player.skipped_count;
+  const int frame_jump_count = player.frame_jump_count;
+  cluster.run_for(5s);
+  EXPECT_GT(player.played_count, played_count + 40);
+  EXPECT_EQ(player.skipped_count, skipped_count);
+  EXPECT_EQ(player.frame_jump_count, frame_jump_count);
+}
+
 TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   SmallCluster cluster = make_ladder_cluster(50, 24);
   TestNode& player = cluster.add_player();
   cluster.run_for(3s);
-  player.downlink = TokenBucket{Bitrate::from_mbps(3).get_bytes_per_second(), 16'000};
-  cluster.run_for(12s);
+  run_with_policer(cluster, player);
   EXPECT_THAT(player.renditions, Contains(Pair(testing::_, slow_downlink)).Times(1));
   EXPECT_THAT(player.renditions, Not(Contains(Pair(testing::_, shortage))));
   EXPECT_EQ(player.renditions.back().first, 2400);
@@ -156,10 +172,8 @@ TEST(SlowLineTest, OpenBugPolicerAboveTheNextRenditionCausesNoSkip) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
     TestNode& player = cluster.add_player();
     cluster.run_for(3s + trial * 111ms);
-    player.downlink = TokenBucket{Bitrate::from_mbps(3).get_bytes_per_second(), 16'000};
-    cluster.run_for(12s);
-    EXPECT_GT(player.played_count, 0);
-    if (player.skipped_count == 0) expect_continuous_playback(player);
+    SCOPED_TRACE(trial);
+    run_with_policer(cluster, player);
     skipped_count += player.skipped_count;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
