@@ -72,6 +72,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [pools](pools.md): Local or hashed pools, lending, and the order of assignment. An unused optimization is in [load-buckets.patch](load-buckets.patch).
 - [home-location](home-location.md): How a node finds its site, ISP and failure domain.
 - [home-networking](home-networking.md): NAT traversal and uplink estimation on real kernels. *Replaced in part* by [delivered-capacity](delivered-capacity.md).
+- [punch-order](punch-order.md): hole punching through routers that track unsolicited packets.
+- [irregular-networks](irregular-networks.md): stale NAT types and mappings, floating addresses, bad DNS answers and shared addresses.
 - [port-mapping](port-mapping.md): UPnP and NAT-PMP gateways that grant something other than the request.
 - [unreachable-fog-nodes](unreachable-fog-nodes.md): NATs that defeat the scheduler's prediction of reachability.
 - [fog-heuristics](fog-heuristics.md): What each rule of a fog node gains. The removed rules are in [fog-heuristics.patch](fog-heuristics.patch).
