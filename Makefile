@@ -31,7 +31,7 @@ SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_A
 
 .PHONY: bench build test demo demo-cmaf package lint sanitize fuzz routers test-routers clean
 .PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound test-schedules
-.PHONY: configure packages etcd test-packages ci-packages
+.PHONY: devices test-devices configure packages etcd test-packages ci-packages
 
 build: etcd configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog npm_package
@@ -45,13 +45,13 @@ build-tests: test-packages configure
 	ninja -C build -j $(JOBS) all fogrelay-load fogrelay-library-player
 
 test-real-time:
-	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not routers'
+	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not routers and not devices'
 
 test-unit:
 	$(MEDIUM_PRIORITY) $(CTEST) build
 
 test-cpu-bound:
-	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time'
+	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time and not devices'
 
 # Random fault schedules in the simulator, at about 5 CPU-seconds each; see docs/bench.md.
 test-schedules: configure
@@ -105,6 +105,16 @@ routers: packages ci-packages
 
 test-routers: test-packages build routers
 	$(HIGH_PRIORITY) $(PYTEST) -m routers
+
+# The portable library for each target, in build/devices/<target>/.
+devices: packages
+	@tools/install-packages packaging/debian-packages-devices.txt
+	for target in amd64 armhf windows musl macos; do tools/build-portable-library $$target || exit; done
+	tools/build-kotlin-example
+
+test-devices: test-packages build devices
+	ninja -C build -j $(JOBS) libfogrelay
+	$(HIGH_PRIORITY) $(PYTEST) -m devices
 
 configure: packages
 	$(CONFIGURE) -B build

@@ -93,7 +93,8 @@ typedef struct fogrelay_options {
   const char* cdn_url;
   uint32_t max_bitrate_kbps; /* As in fogrelay_set_max_bitrate(). */
   int is_edge_only;          /* If not 0, no fog node learns the viewer's address. */
-  /* handle_data and handle_discontinuity apply only to an MPEG-TS stream. */
+  /* handle_data and handle_discontinuity apply only to an MPEG-TS stream. If handle_data is set, a
+   * CMAF stream causes the notice "cmaf_stream". */
   fogrelay_callbacks callbacks;
   fogrelay_rendition_callback handle_rendition;
 } fogrelay_options;

@@ -43,8 +43,8 @@ def write_player_files(cluster, namespace=None):
     return json_path, token_path
 
 
-class LocalPlayer:
-    """`command` runs serve_stream. With a `home`, the player and FFmpeg run in that namespace."""
+class ExamplePlayer:
+    """`command` runs an example that prints statistics. It runs in `home`, if that is set."""
 
     def __init__(self, cluster, command, *arguments, home=None, duration_s=600):
         self.pool = cluster.pool
@@ -53,9 +53,6 @@ class LocalPlayer:
         self.process = self.pool.start_process(
             json_path.stem, [*self.prefix, *command, json_path, token_path, duration_s, *arguments]
         )
-        wait_for_log(self.process, "url: ", timeout_s=120)
-        self.url = re.search(r"url: (\S+)", self.process.log_path.read_text())[1]
-        self.base_url = self.url.rpartition("/")[0]
 
     def list_statistics(self):
         """One dictionary for each second."""
@@ -76,8 +73,9 @@ class LocalPlayer:
         """Returns the index of statistics that precede 2 s with 95% of the bytes from fog nodes."""
         first_index = len(self.list_statistics())
         wait_until(
-            lambda: len(self.list_statistics()) >= first_index + 3
-            and self.get_fog_fraction(-3) >= 0.95,
+            lambda: (
+                len(self.list_statistics()) >= first_index + 3 and self.get_fog_fraction(-3) >= 0.95
+            ),
             "delivery from fog nodes",
             timeout_s=60,
         )
@@ -85,6 +83,16 @@ class LocalPlayer:
 
     def assert_no_skips(self):
         assert self.list_statistics()[-1]["skipped"] <= count_excused_chunks()
+
+
+class LocalPlayer(ExamplePlayer):
+    """`command` runs serve_stream."""
+
+    def __init__(self, cluster, command, *arguments, home=None):
+        super().__init__(cluster, command, *arguments, home=home)
+        wait_for_log(self.process, "url: ", timeout_s=120)
+        self.url = re.search(r"url: (\S+)", self.process.log_path.read_text())[1]
+        self.base_url = self.url.rpartition("/")[0]
 
     def start_decoder(self, frame_count):
         """The log of the returned process has a line for each video frame."""

@@ -1,9 +1,11 @@
 """fogrelay_start_player serves the stream on a loopback URL that a media player can open."""
 
 import contextlib
+import ctypes
 import http.client
 import itertools
 import json
+import random
 import re
 import signal
 import socket
@@ -24,6 +26,7 @@ from local_player import (
     write_player_files,
 )
 from namespaces import ROUTER_IPV4
+from operator_commands import Operator
 from processes import BUILD_DIRECTORY, run_command, wait_until
 from test_cmaf import SMALL_CLUSTER, start_ffmpeg_dash
 
@@ -40,6 +43,16 @@ def source(pool):
     with Source(pool) as server:
         yield server
         server.shutdown()
+
+
+class Options(ctypes.Structure):
+    _fields_ = (
+        ("struct_size", ctypes.c_size_t),
+        *((name, ctypes.c_char_p) for name in ("cluster_json", "token", "stream_name", "cdn_url")),
+        ("max_bitrate_kbps", ctypes.c_uint32),
+        ("is_edge_only", ctypes.c_int),
+        ("callbacks", ctypes.c_void_p * 6),
+    )
 
 
 def send_request(url, method="GET"):
@@ -101,7 +114,9 @@ def test_other_codecs_pass_through(command, start_cluster, tmp_path, encoder_opt
     assert float(re.search(r"mean_volume: (\S+)", result.stderr)[1]) > -25
 
 
-def test_dash_segments_are_streamed_and_missing_objects_redirect_to_the_cdn(command, source, start_cluster):
+def test_dash_segments_are_streamed_and_missing_objects_redirect_to_the_cdn(
+    command, source, start_cluster
+):
     cluster = start_cluster("--input", start_ffmpeg_dash(source), *SMALL_CLUSTER)
     player = LocalPlayer(cluster, command, source.url)
     assert send_request(player.url) == (302, f"{player.base_url}/hls/live.mpd")
@@ -186,6 +201,72 @@ def test_player_without_udp_plays_over_tcp(command, internet, start_servers, str
     player = LocalPlayer(cluster, command, home=home)
     wait_for_log(player.process, "tcp_fallback: ")
     assert_source_frames(player.decode_frames(100), stream_path)
+
+
+def test_player_takes_another_port_if_its_port_is_blocked(command, internet, start_servers):
+    cluster = start_servers("--site-count", 1, fog_count=24)
+    home = internet.add_home()
+    player = LocalPlayer(cluster, command, home=home)
+    player.wait_for_fog_delivery()
+    (port,) = re.findall(r"\*:(\d+)", home.run_script("ss --udp --listening --numeric"))
+    home.add_rule("forward", f"udp sport {port} drop")
+    home.add_rule("forward", f"udp dport {port} drop")
+    wait_for_log(player.process, "tcp_fallback: ")
+    player.wait_for_fog_delivery()
+
+
+def test_waiting_viewer_is_redirected_to_the_overflow_url(command, start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, *SMALL_CLUSTER)
+    operator = Operator(cluster)
+    operator.send_control("set-overflow-url", "http://127.0.0.1:9/live.m3u8")
+    operator.send_control("freeze-joins")
+    player = LocalPlayer(cluster, command)
+    assert send_request(player.url) == (302, "http://127.0.0.1:9/live.m3u8")
+    operator.send_control("resume-joins")
+    wait_until(lambda: send_request(player.url) == (200, None), "the playlist", timeout_s=60)
+    assert_source_frames(player.decode_frames(50), stream_path)
+
+
+def test_malformed_requests_do_not_stop_the_player(command, start_cluster, stream_path):
+    player = LocalPlayer(start_cluster("--input", stream_path, *SMALL_CLUSTER), command)
+    decoder = player.start_decoder(100)
+    parts = urllib.parse.urlsplit(player.base_url)
+    words = "? ? & = / % . _ 0 -1 _HLS_msn _HLS_part hls/ part/ init/ segment/ .m4s fogrelay.m3u8"
+    words = [*words.split(), "9" * 30, " ", "\0", "\r\n", "a" * 9000]
+    generator = random.Random(1)
+    for _ in range(1000):
+        target = "".join(generator.choices(words, k=generator.randrange(7)))
+        with socket.create_connection((parts.hostname, parts.port)) as connection:
+            connection.sendall(f"GET {parts.path}/{target} HTTP/1.1\r\n\r\n".encode())
+    assert send_request(player.url) == (200, None)
+    assert_source_frames(finish_decoding(decoder, 100), stream_path)
+
+
+def test_started_player_takes_a_new_token_and_stops(start_cluster, stream_path):
+    json_path, token_path = write_player_files(
+        start_cluster("--input", stream_path, *SMALL_CLUSTER)
+    )
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib" / "libfogrelay.so"))
+    library.fogrelay_start_player.restype = ctypes.c_void_p
+    library.fogrelay_get_url.restype = library.fogrelay_get_last_error.restype = ctypes.c_char_p
+    options = Options(0, json_path.read_bytes(), b"a.b.c", b"no/name")
+    for message in (b"struct_size is 0", b"stream_name: expected"):
+        assert library.fogrelay_start_player(ctypes.byref(options)) is None
+        assert message in library.fogrelay_get_last_error()
+        options.struct_size = ctypes.sizeof(options)
+    options.stream_name = None
+    player = ctypes.c_void_p(library.fogrelay_start_player(ctypes.byref(options)))
+    try:
+        url = library.fogrelay_get_url(player).decode()
+        assert library.fogrelay_run_player(player) == -1
+        assert send_request(url) == (403, None)
+        assert library.fogrelay_set_token(player, token_path.read_bytes()) == 0
+        wait_until(lambda: send_request(url) == (200, None), "the playlist")
+        library.fogrelay_stop_player(player)
+        with pytest.raises(ConnectionError):
+            wait_until(lambda: send_request(url) is None, "the server's end")
+    finally:
+        library.fogrelay_destroy_player(player)
 
 
 def test_invalid_options_are_named(command, start_cluster, stream_path, tmp_path):

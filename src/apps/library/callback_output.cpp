@@ -46,6 +46,12 @@ void CallbackOutput::report_rendition(const RenditionChange& change) {
                   std::string(get_switch_reason_name(change.reason)).c_str());
 }
 
+void CallbackOutput::report_cmaf_stream() const {
+  if (callbacks_.handle_data == nullptr) return;
+  invoke_callback(callbacks_.handle_notice, "cmaf_stream",
+                  "This is a CMAF stream, which plays only from the player's URL.", "");
+}
+
 void CallbackOutput::report_failure(const char* message) const {
   invoke_callback(callbacks_.handle_notice, "failed", "The player has stopped after an error.",
                   message);

@@ -21,6 +21,7 @@ class CallbackOutput {
   void report_late_skip(SequenceNumber sequence, SkipReason reason);
   void report_notice(PlayerNotice notice, std::string_view detail);
   void report_rendition(const RenditionChange& change);
+  void report_cmaf_stream() const;
   void report_failure(const char* message) const;
   void handle_timeout(TimePoint now) { feed_.handle_timeout(now); }
   [[nodiscard]] fogrelay_statistics get_statistics() const;

@@ -49,7 +49,7 @@ void ClientLoop::run_node(Node& node, Duration task_interval,
     }
     if (now_ >= maintenance_time) {
       maintenance_time = now_ + maintenance_interval;
-      socket_.repair_socket();
+      socket_.repair_socket(now_);
       tcp_.close_idle_connections(now_);
     }
   }

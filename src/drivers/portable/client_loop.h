@@ -21,6 +21,8 @@ class ClientLoop final : public Network {
   void request_stop();
 
   [[nodiscard]] asio::io_context& get_context() { return context_; }
+  // True while no UDP datagram gets an answer.
+  [[nodiscard]] bool is_silent() const { return socket_.is_silent(now_); }
   // How long the deferred datagram that the node is handling has waited. Otherwise zero.
   [[nodiscard]] Duration get_input_age() const { return input_age_; }
 

@@ -8,6 +8,7 @@ namespace {
 using asio::ip::udp;
 
 constexpr int receive_buffer_size = 2 << 20;
+constexpr Duration silence_timeout = 10s;
 
 // Windows reports an ICMP error or an oversized datagram as the result of a receive call.
 bool is_datagram_error(const ErrorCode& error) {
@@ -78,8 +79,13 @@ ErrorCode DatagramSocket::open_socket() {
   return error;
 }
 
-void DatagramSocket::repair_socket() {
-  if (!has_failed_) return;
+void DatagramSocket::repair_socket(TimePoint now) {
+  silence_.record_counts(now, sent_count_, received_count_);
+  if (!has_failed_ &&
+      (!silence_.is_silent(now, silence_timeout) || now < repair_time_ + silence_timeout)) {
+    return;
+  }
+  repair_time_ = now;
   set_watched(false);
   open_socket();
 }
@@ -89,6 +95,7 @@ void DatagramSocket::send_datagram(const Address& destination, ByteView header, 
                            asio::buffer(payload.data(), payload.size())};
   ErrorCode error;
   socket_.send_to(buffers, to_endpoint<udp>(destination, is_dual_stack_), 0, error);
+  ++sent_count_;
   has_failed_ |= error == asio::error::broken_pipe;
 }
 
@@ -99,8 +106,10 @@ std::optional<Datagram> DatagramSocket::receive_datagram() {
     ErrorCode error;
     const std::size_t size = receive_message(socket_, buffer_, source, wall_time, error);
     if (error == asio::error::would_block) break;
-    if (!error && size <= max_datagram_size)
+    if (!error && size <= max_datagram_size) {
+      ++received_count_;
       return Datagram{to_address(source), {buffer_.data(), size}, wall_time};
+    }
     has_failed_ = error && !is_datagram_error(error);
   }
   return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "base/node.h"
 #include "drivers/portable/endpoint.h"
+#include "drivers/posix/silence_monitor.h"
 
 namespace fogrelay::portable {
 
@@ -36,8 +37,10 @@ class DatagramSocket {
   // While the socket is watched, input completes one handler of the context. Call it before each
   // wait, after receive_datagram() has returned nullopt.
   void set_watched(bool is_watched);
-  // Replaces a socket that has failed, as iOS makes those of a suspended app do.
-  void repair_socket();
+  // Replaces a socket that has failed, as iOS makes those of a suspended app do, or that has had no
+  // answer for 10 s, as after a router has lost its mapping. Call it about every second.
+  void repair_socket(TimePoint now);
+  [[nodiscard]] bool is_silent(TimePoint now) const { return silence_.is_silent(now); }
 
  private:
   ErrorCode open_socket();
@@ -50,6 +53,10 @@ class DatagramSocket {
 #endif
   asio::ip::udp::socket socket_;
   std::array<std::uint8_t, max_datagram_size + 1> buffer_{};
+  posix::SilenceMonitor silence_;
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t received_count_ = 0;
+  TimePoint repair_time_ = infinite_past;
   bool is_dual_stack_ = false;
   bool is_waiting_ = false;
   bool has_failed_ = false;

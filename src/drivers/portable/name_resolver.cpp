@@ -19,14 +19,15 @@ struct NameCache : std::enable_shared_from_this<NameCache> {
     bool is_lookup_running = false;
   };
 
-  explicit NameCache(asio::io_context& context) : resolver(context) {}
+  explicit NameCache(ClientLoop& client_loop) : loop(client_loop), resolver(loop.get_context()) {}
 
   std::vector<Address> find_addresses(const std::string& host_port) {
     Entry& entry = entries[host_port];
     const std::optional<Address> literal = parse_address(host_port);
     std::vector<Address> addresses = literal ? std::vector{*literal} : entry.addresses;
     std::erase_if(addresses, [this](const Address& address) { return !has_route(address); });
-    const Duration interval = addresses.empty() ? retry_interval : refresh_interval;
+    const Duration interval =
+        addresses.empty() || loop.is_silent() ? retry_interval : refresh_interval;
     const std::optional<HostPort> name = parse_host_port(host_port);
     if (!literal && name && !entry.is_lookup_running &&
         get_monotonic_time() > entry.lookup_time + interval) {
@@ -56,6 +57,7 @@ struct NameCache : std::enable_shared_from_this<NameCache> {
                            });
   }
 
+  ClientLoop& loop;
   udp::resolver resolver;
   std::map<std::string, Entry> entries;
 };
@@ -63,8 +65,8 @@ struct NameCache : std::enable_shared_from_this<NameCache> {
 }  // namespace
 
 AddressResolver create_address_resolver(
-    asio::io_context& context, const std::map<std::string, std::vector<Address>>& known_addresses) {
-  const auto cache = std::make_shared<NameCache>(context);
+    ClientLoop& loop, const std::map<std::string, std::vector<Address>>& known_addresses) {
+  const auto cache = std::make_shared<NameCache>(loop);
   for (const auto& [host_port, addresses] : known_addresses)
     cache->entries[host_port].addresses = addresses;
   return [cache](const std::string& host_port) { return cache->find_addresses(host_port); };

@@ -40,12 +40,12 @@ std::string read_cdn_url(const char* text) {
 }
 
 player::PlayerConfig read_player_config(const fogrelay_options& options,
-                                        boost::asio::io_context& context) {
+                                        portable::ClientLoop& loop) {
   wasm::ClusterDescription description =
       wasm::parse_cluster_description(require_argument(options.cluster_json, "cluster_json"));
   player::PlayerConfig config;
   config.cluster = std::make_shared<ClusterInfo>(std::move(description.cluster));
-  config.resolve_address = portable::create_address_resolver(context, description.addresses);
+  config.resolve_address = portable::create_address_resolver(loop, description.addresses);
   config.random_seed = generate_system_seed();
   config.token = check_token(require_argument(options.token, "token"));
   config.ranking_key = hash_token_subject(config.token);
@@ -75,7 +75,7 @@ LocalOutputOptions read_output_options(const fogrelay_options& options,
 class LocalPlayer final : public fogrelay_player, private PlayerOutput {
  public:
   explicit LocalPlayer(const fogrelay_options& options)
-      : config_(read_player_config(options, loop_.get_context())),
+      : config_(read_player_config(options, loop_)),
         callbacks_(options.callbacks),
         output_(loop_.get_context(), read_output_options(options, config_)),
         url_(output_.get_url()),
@@ -131,6 +131,8 @@ class LocalPlayer final : public fogrelay_player, private PlayerOutput {
     PlayedChunk chunk = played_chunk;
     chunk.delay += loop_.get_input_age();
     const TimePoint now = portable::get_monotonic_time();
+    const bool was_cmaf = std::exchange(is_cmaf_, chunk.format == TrackFormat::cmaf);
+    if (is_cmaf_ && !was_cmaf) callbacks_.report_cmaf_stream();
     callbacks_.play_chunk(now, chunk);
     output_.play_chunk(now, chunk);
   }
@@ -155,6 +157,7 @@ class LocalPlayer final : public fogrelay_player, private PlayerOutput {
   LocalOutput output_;
   std::string url_;
   Bitrate max_rate_;  // The one that player_ has.
+  bool is_cmaf_ = false;
   std::unique_ptr<player::Player> player_;
   std::thread thread_;
 };

@@ -12,7 +12,7 @@ set(CMAKE_C_VISIBILITY_PRESET hidden)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
 option(BUILD_SHARED_LIBS "Build a shared library instead of a static one" ON)
-set(HEADER_DIRECTORY /usr/include CACHE PATH "Has boost/, fmt/, nlohmann/, protozero/ and tl/")
+set(HEADER_DIRECTORY /usr/include CACHE PATH "Has boost/, fmt/, nlohmann/, protozero/, simde/, tl/")
 set(DEPENDENCY_DIRECTORY ${PROJECT_BINARY_DIR}/debian-sources CACHE PATH
     "Has the sources libisal/, libsodium/ and mbedtls/")
 include(../sources.cmake)
@@ -24,7 +24,7 @@ endif()
 # Links keep the host's C library off the target's include path.
 set(include_directory ${PROJECT_BINARY_DIR}/include)
 file(MAKE_DIRECTORY ${include_directory})
-foreach(name boost fmt nlohmann protozero tl)
+foreach(name boost fmt nlohmann protozero simde tl)
   file(CREATE_LINK ${HEADER_DIRECTORY}/${name} ${include_directory}/${name} SYMBOLIC)
 endforeach()
 file(CREATE_LINK ${DEPENDENCY_DIRECTORY}/libisal/include ${include_directory}/isa-l SYMBOLIC)
@@ -37,13 +37,15 @@ include_directories(SYSTEM ${include_directory} ${sodium}/include ${sodium}/incl
                     ${DEPENDENCY_DIRECTORY}/mbedtls/include)
 include_directories(${source_directory} ${runtime_directory})
 add_compile_definitions(NDEBUG SODIUM_STATIC "MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
-add_compile_options(-g0 -ffunction-sections -fdata-sections)
+add_compile_options(-g0)
+if(NOT WIN32)  # There, the sections' padding exceeds what the linker removes.
+  add_compile_options(-ffunction-sections -fdata-sections)
+endif()
 
 file(GLOB_RECURSE dependency_sources ${sodium}/*.c)
 list(FILTER dependency_sources EXCLUDE REGEX "/(scryptsalsa208sha256|randombytes/internal)/|/version.c$")
-add_library(dependencies STATIC ${dependency_sources}
+add_library(dependencies OBJECT ${dependency_sources}
             ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
-            ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base_aliases.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aes.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aesni.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/platform_util.c)
@@ -52,8 +54,14 @@ target_compile_options(dependencies PRIVATE -O2 -w)
 target_compile_definitions(dependencies PRIVATE CONFIGURED _GNU_SOURCE
   $<$<NOT:$<BOOL:${WIN32}>>:HAVE_PTHREAD> $<$<EQUAL:${CMAKE_SIZEOF_VOID_P},8>:HAVE_TI_MODE>
   $<$<STREQUAL:${CMAKE_C_BYTE_ORDER},LITTLE_ENDIAN>:NATIVE_LITTLE_ENDIAN>)
+add_library(erasure_kernel OBJECT ${runtime_directory}/erasure_kernel.cpp)
+file(CONFIGURE OUTPUT simd/wasm_simd128.h
+     CONTENT "#define SIMDE_ENABLE_NATIVE_ALIASES\n#include <simde/wasm/simd128.h>\n")
+target_include_directories(erasure_kernel PRIVATE ${PROJECT_BINARY_DIR}/simd)
+target_compile_options(erasure_kernel PRIVATE -O2 -include algorithm)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   target_compile_definitions(dependencies PRIVATE MBEDTLS_HAVE_ASM MBEDTLS_AESNI_C)
+  target_compile_options(erasure_kernel PRIVATE -mssse3)
 endif()
 
 find_sources(player_sources base/*.cpp wire/*.cpp transport/*.cpp policy/*.cpp roles/player/*.cpp
@@ -64,22 +72,36 @@ add_library(fogrelay ${library_sources} ${serving_sources} ${container_sources} 
             ${runtime_directory}/mbedtls_cipher.cpp ${runtime_directory}/fmt_library.cpp)
 target_include_directories(fogrelay PUBLIC ${repository}/include)
 target_precompile_headers(fogrelay PRIVATE ${runtime_directory}/prelude.h)
+if(CMAKE_DISABLE_PRECOMPILE_HEADERS)
+  target_compile_options(fogrelay PRIVATE "SHELL:-include \"${runtime_directory}/prelude.h\"")
+endif()
 target_compile_options(fogrelay PRIVATE -Os -Wno-narrowing -Wno-psabi)
-target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO)
+# Only what runs for each packet or byte is optimized for speed.
+find_sources(hot_sources wire/coding/*.cpp wire/stripe_packet.cpp media/remux/frame_splitters.cpp
+             media/remux/mp4_fragment.cpp media/containers/ts/*.cpp roles/player/chunks/*.cpp)
+set_source_files_properties(${hot_sources} PROPERTIES COMPILE_OPTIONS -O2 SKIP_PRECOMPILE_HEADERS ON)
+set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -include${runtime_directory}/prelude.h)
+target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO
+                           "FMT_STATIC_THOUSANDS_SEPARATOR=','")
 find_package(Threads REQUIRED)
-target_link_libraries(fogrelay PRIVATE dependencies Threads::Threads)
+target_link_libraries(fogrelay PRIVATE dependencies erasure_kernel Threads::Threads)
 if(WIN32)
   file(CONFIGURE OUTPUT ${include_directory}/arpa/inet.h CONTENT "#include <ws2tcpip.h>\n")
   target_compile_definitions(fogrelay PRIVATE _WIN32_WINNT=0x0a00 NOMINMAX WIN32_LEAN_AND_MEAN
                              FOGRELAY_EXPORTS)
   target_link_libraries(fogrelay PRIVATE ws2_32 mswsock)
-  target_link_options(fogrelay PRIVATE -static -s LINKER:--gc-sections)
+  target_link_options(fogrelay PRIVATE -static LINKER:--gc-sections)
 elseif(APPLE)
   target_link_options(fogrelay PRIVATE LINKER:-dead_strip,-x)
 else()
-  target_link_options(fogrelay PRIVATE -s LINKER:--gc-sections,--no-undefined
+  target_link_options(fogrelay PRIVATE LINKER:--gc-sections,--no-undefined
                       LINKER:--version-script=${source_directory}/apps/library/exports.map)
+endif()
+option(STRIP_LIBRARY "Omit the symbols that only a debugger or a profiler reads" ON)
+if(STRIP_LIBRARY)
+  target_link_options(fogrelay PRIVATE -s)
 endif()
 
 add_executable(serve_stream ${repository}/examples/library/serve_stream.c)
 target_link_libraries(serve_stream PRIVATE fogrelay)
+target_link_options(serve_stream PRIVATE -Os -s)

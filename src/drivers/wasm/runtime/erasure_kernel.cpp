@@ -1,4 +1,5 @@
-// ISA-L's matrix multiplication over GF(256), with WebAssembly's SIMD instructions.
+// ISA-L's matrix multiplication over GF(256), with WebAssembly's SIMD instructions. In the portable
+// library, SIMDe translates them to SSSE3 or NEON.
 #include <isa-l/erasure_code.h>
 #include <wasm_simd128.h>
 
@@ -16,7 +17,7 @@ void ec_encode_data(int size, int source_count, int target_count, unsigned char*
       v128_t sum{};
       for (int source = 0; source < source_count; ++source, table += 2 * vector_size) {
         const v128_t bytes = wasm_v128_load(sources[source] + offset);
-        sum ^= wasm_i8x16_swizzle(wasm_v128_load(table), bytes & wasm_u8x16_splat(0x0f)) ^
+        sum ^= wasm_i8x16_swizzle(wasm_v128_load(table), bytes & wasm_i8x16_splat(0x0f)) ^
                wasm_i8x16_swizzle(wasm_v128_load(table + vector_size), wasm_u8x16_shr(bytes, 4));
       }
       wasm_v128_store(targets[target] + offset, sum);

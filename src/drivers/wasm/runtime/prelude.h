@@ -34,16 +34,16 @@
 
 namespace std {
 
-// size_t and uint64_t are one type on a 64-bit machine.
+// With libstdc++ on 64-bit Linux, size_t is uint64_t, and the count of a duration is int64_t.
+template <typename First, typename Second, typename... Types>
+concept BothTypes = (is_same_v<Types, First> || ...) && (is_same_v<Types, Second> || ...);
 template <typename... Types>
-concept MixedSizeTypes = (is_same_v<Types, size_t> || ...) && (is_same_v<Types, uint64_t> || ...);
+concept MixedTypes = BothTypes<size_t, uint64_t, Types...> || BothTypes<long, long long, Types...>;
 
-constexpr uint64_t min(auto left,
-                       auto right) requires MixedSizeTypes<decltype(left), decltype(right)> {
+constexpr auto min(auto left, auto right) requires MixedTypes<decltype(left), decltype(right)> {
   return left < right ? left : right;
 }
-constexpr uint64_t max(auto left,
-                       auto right) requires MixedSizeTypes<decltype(left), decltype(right)> {
+constexpr auto max(auto left, auto right) requires MixedTypes<decltype(left), decltype(right)> {
   return left < right ? right : left;
 }
 

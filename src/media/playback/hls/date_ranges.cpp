@@ -1,6 +1,5 @@
 #include "media/playback/hls/date_ranges.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "media/containers/timeline/frame_sink.h"
@@ -46,8 +45,13 @@ bool supersedes_cue(const containers::SpliceCue& cue, const containers::SpliceCu
 }  // namespace
 
 std::string format_hls_date(Duration wall_time) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(static_cast<std::time_t>(wall_time / 1s)),
-                     wall_time / 1ms % 1000);
+  // fmt/chrono.h would link std::locale into the portable library.
+  const auto day = std::chrono::floor<std::chrono::days>(wall_time);
+  const std::chrono::year_month_day date{std::chrono::sys_days{day}};
+  const Duration time = wall_time - day;
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", static_cast<int>(date.year()),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
+                     time / 1h, time / 1min % 60, time / 1s % 60, time / 1ms % 1000);
 }
 
 void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,

@@ -1,0 +1,71 @@
+# A loopback URL, and a library for other systems
+
+**Problem.** By estimate, 15% of an audience could use fog nodes, and the plan needs 90%. The library ran only on Linux,
+loaded 5.6 MB of other libraries, blocked its caller, and gave out only MPEG-TS, which AVPlayer does not take.
+
+**Decision.** `fogrelay_start_player` runs the unchanged role on one thread, with a driver on Boost.Asio
+(`drivers/portable`), and serves a loopback URL. A wrapper then passes a few strings and needs no media code.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Driver | A second, small one for clients | Porting `drivers/posix`: its batching, offload and threads serve gigabits |
+| HTTP | Beast's parser on the player's thread | `drivers/http`: it needs OpenSSL, nghttp2, Boost.URL and a thread |
+| Access | A random path. Manifests get it inserted into absolute paths | A header or cookie, which each media player sets differently |
+| A missing CMAF object | A redirect, behind `CdnForwarder` | The proxy of `fogrelay play`: it needs curl and TLS. The cost is that a begun response cannot be continued |
+| Ciphers | Mbed TLS and libsodium from source; Nettle in the Linux package | OpenSSL (4.7 MB). Nettle everywhere: the LGPL complicates static linking |
+| MP4 | The page's writer, as a second definition of `Mp4Fragmenter` | FFmpeg |
+
+Asio's reactor registers a socket for good, so each datagram would wake the thread even while the role
+[defers input](deferred-input.md). The UDP socket therefore belongs to a context that never runs, and a second handle
+registers it only when needed. Windows has no arrival timestamps here, so it does not defer.
+
+## CPU time
+
+Percent of a core at 4 Mbps from 30 fog nodes, with FFmpeg reading the HLS, on a busy machine. The last four rows ran side
+by side, three times 10 s. The first two are single runs under `perf`. The target of 1% is **missed**.
+
+| Build | Percent |
+|---|---|
+| Portable, with ISA-L's scalar code | 3.69 |
+| With the page's SIMD kernel, translated by SIMDe | 1.73 |
+| The same build | 1.60-1.66 |
+| With `-O2` for the files that touch each byte (53 KB more) | 1.54-1.60 |
+| Linux package: SHA and AES instructions, and `-O2` throughout | 1.06-1.12 |
+| `fogrelay_run_player`, without HLS | 0.81-0.84 |
+
+A wrong guess was that the erasure code matters only in repairs: it took over half of the time. SHA-256 in software now
+has 17% of the samples, the erasure code 7%, AES 7% and Ed25519 8%.
+
+## Size
+
+| Windows DLL | MB |
+|---|---|
+| First build | 2.67 |
+| Only without a section for each function | 2.59 |
+| Also without `fmt/chrono.h` and fmt's locale, which linked `std::locale` | 2.02 |
+| With `-O2` as above | 2.10 |
+
+Link-time optimization crashes mingw's GCC 12. For macOS, Zig ignores `-s`, and `-x` takes the library from 3.1 to 1.8 MB.
+The Linux package has 2.4 MB and 1.2 MB of dependencies, so only the portable build meets the target of 2.5 MB.
+
+## What failed
+
+- With libc++ on 64-bit Linux, which Android also has, a duration's count is not `int64_t`. Two calls of `std::max` did not
+  compile for musl, although they did for macOS and WebAssembly.
+- FFmpeg 5.1 resolves DASH segments against the URL before a redirect. Its HLS demuxer uses the target.
+- The first test of a suspension of 20 s expected consecutive frames soon afterwards. The player first plays about 5 s
+  that it still gets, and then jumps forward, so the test now requires that jump.
+
+## What remains
+
+1. Build with the NDK and Xcode, and run ExoPlayer, AVPlayer and VLC. Add CMake presets and a Swift package. The
+   replacement of sockets that iOS reclaims has never run.
+2. SHA-256 and AES with the processors' instructions, as in Mbed TLS 3. It should save about 0.3 points.
+3. Keep one MP4 writer: use `library/local/mp4_fragmenter.cpp` everywhere, and delete the one with FFmpeg. Packagers of two
+   versions must then not serve one CDN together, because their bytes differ.
+4. Move `fogrelay_run_player` to the new driver, which would drop the duplicate TCP client and shrink the Linux package.
+5. Move what the page and the library share out of `drivers/wasm` and `apps/wasm_player`.
+6. A libFuzzer target for the loopback server, which has only a seeded test. Tests of named sites, of rendition switches
+   and of E-AC-3 through the URL.
