@@ -4,8 +4,9 @@ import signal
 
 import pytest
 from cluster import wait_for_playback
-from operator_commands import Operator
+from operator_commands import Operator, find_free_address
 from processes import wait_until
+from test_origin_failover import wait_for_leader
 
 
 def read_logged_sequences(player):
@@ -64,7 +65,7 @@ def test_end_match_fails_until_an_origin_confirms_it(start_cluster):
     assert "end-match: confirmed by" in result.stdout
     failure, cause = result.stderr.splitlines()
     assert "origin" in failure and "refused" in failure
-    assert "no origin confirmed end-match" in cause
+    assert "no active origin confirmed end-match" in cause
 
     cluster.restart_member(origin)
     operator.wait_until_ready(origin)
@@ -72,3 +73,17 @@ def test_end_match_fails_until_an_origin_confirms_it(start_cluster):
     wait_until(
         lambda: origin.get_metrics()["origin_track_match_ended"] == 1, "end-match at the origin"
     )
+
+
+@pytest.mark.parametrize("lacks_leader", [True, False])
+def test_end_match_needs_the_active_origin_and_no_standby(start_cluster, lacks_leader):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--origin-count", 3)
+    operator, origins = Operator(cluster), cluster.get_members("origin")
+    leader = wait_for_leader(origins)
+    unreachable = next(origin for origin in origins if (origin is leader) == lacks_leader)
+    text = operator.config_path.read_text()
+    assert unreachable.admin in text
+    operator.config_path.write_text(text.replace(unreachable.admin, find_free_address()))
+    result = operator.send_control("end-match", check=False)
+    assert result.returncode == int(lacks_leader)
+    assert ("no active origin confirmed end-match" in result.stderr) == lacks_leader

@@ -119,17 +119,19 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
-// The match ends where the leader applies end-match. Returns false, and prints the cause, if no
-// origin has confirmed it. One is enough, so that a standby's failure does not fail the command.
+// The match ends where the active origin applies end-match. Returns false, and prints the cause,
+// unless that origin has confirmed it, or all have, one of which is the next to become active.
 bool check_origin_confirmation(const std::vector<admin::ServerReply>& origin_replies) {
-  if (std::ranges::any_of(origin_replies,
-                          [](const auto& reply) { return reply.status.has_value(); }))
+  const auto is_confirmed = [](const auto& reply) { return reply.status.has_value(); };
+  const auto is_active = [](const auto& reply) { return reply.status && reply.status->is_active; };
+  if (std::ranges::any_of(origin_replies, is_active) ||
+      (!origin_replies.empty() && std::ranges::all_of(origin_replies, is_confirmed)))
     return true;
   print_failures(origin_replies);
   fmt::print(
       stderr,
-      "fogrelay: no origin confirmed end-match. Until one has it, players count the chunks "
-      "of the break as part of the match. Repeat the command when an edge and an origin answer\n");
+      "fogrelay: no active origin confirmed end-match, so players may count the chunks of "
+      "the break as part of the match. Repeat the command when an edge and that origin answer\n");
   return false;
 }
 
