@@ -72,7 +72,7 @@ The programs were from `b98e7396`, `20e07334` and `f02f8d14`. **The fixes below 
 | 10 | A scheduler with an empty disk cannot reach the next site | `fleet export` exits with 0 and has 8.9 of 17.8 MB | Exact | Changed in `a69415ce` |
 | 11 | A standby lacks the input of one rendition | `preflight` exits with 0 | Exits with 1 if it lacks all | Changed in `a69415ce` |
 | 12 | An unmodified player's downlink fails for 2 s of every 3 s | False verdicts of an overused lease: 212 to 275 skips in 150 s, against 106 to 129 with 0.3.0 | No verdict with up to 60% loss, a policer, or 4 s of every 8 s | Changed in `5167521a` |
-| 13 | The origin is unreachable at `end-match` | The command exits with 0. A player logs 58 skips, most of them for the break | 7 skips if the origin gets the control | The manual states it |
+| 13 | The origin is unreachable at `end-match` | The command exits with 0. A player logs 58 skips, most of them for the break | 7 skips if the origin gets the control | The command now exits with 1. The skips remain |
 | 14 | The account changes while the player is paused | `sessions` lacks 16 to 38 plays of that player | Exact | Open. The old session's last update is probably lost |
 
 ## What held in the second pass
@@ -106,6 +106,25 @@ The programs were from `b98e7396`, `20e07334` and `f02f8d14`. **The fixes below 
 | `ConsecutivePollsReportEveryOpenRange` | Rightly deleted, but no test now restarts a packager with several open ranges |
 | `VirtualDisk` | Weaker: a write that starts with an index record has no jitter. A second generator would keep the seeds too |
 | The ledger's limit by used slots | Deleted with [that limit](receipts.md) |
+
+## The tests made strict again
+
+| Test | Change, and how it was checked |
+|---|---|
+| `IsolatedEdgesTest` | We expected `played_count <= due_count + 1` to hold in the inverted test. It does not: edges that return deliver what the origin sealed before it had `end-match`, and the player played 20 chunks more. That test now limits the last played sequence to the origin's end. `PlayerPlaysNothingAfterEndMatchIfNoEdgeDelivers` has the bound, with an outage that outlasts those chunks' deadlines |
+| `end-match` | It exits with 1 unless the active origin, or every origin, confirms. Any one origin would not do, because a standby does not end the match |
+| The two tests of small full edges | Each run's excess must be from 0 to 2 |
+| The two tests of a policer | [At most 8 skips](bugs/policed-viewer-skips-before-switch.md) in a run, none in its last 5 s, and no jump of frames without a skip |
+| `ARestartedPackagerRestoresEachOpenRange` | New: three open ranges, two of them from one section. It fails if a restart restores only a section's first cue, which the 12 cases with a break in their name do not notice |
+| `RelayedIndexTest` | It passed without the relay if the outage ended up to 2.5 s after the origin's restart, and failed from 3 s. It now waits for 4 s, and has a control run that drops the records. With the relay disabled in the source, it misses 19 chunks and fails |
+
+Three further changes were reviewed.
+
+| Change | Verdict |
+|---|---|
+| `record_late_skip` (`819823fd`) | As strict. A late skip joins its segment, and passes the same checks as any other: played, repeated, unpublished, between matches, and requested. Like those, it has no time limit once it is logged, except after an absence. It had no unit test, and now has two |
+| `has_released_later_match` (`8723f2fe`) | Weaker, and justified. It excuses only the chunks after a player's last release, and only if that release precedes the time by which every live origin must have `end-match`. Such a chunk may belong to the earlier match. It is wider than needed while a standby lags, because the leader alone decides. Two new tests fix the boundary: no violation if the origin gets the control at 8 s, and 30 if at 7 s |
+| `ExpiredTokenTest` | Stricter for an expired token: it uses a real one, and checks the cause, one notice, and that nothing plays. It observes the break for 60 s instead of 9 minutes, and no longer covers a denial with another cause during a break |
 
 ## Not reached in the second pass
 
