@@ -10,7 +10,7 @@ namespace {
 // reset.
 constexpr Duration max_overlap = 10s;
 
-constexpr Duration skip_hold_timeout = 1s;
+constexpr Duration skip_hold_timeout = 300ms;
 
 // `time` minus `reference` in the 31 bits of a switch point.
 Duration subtract_media_times(MediaTime time, MediaTime reference) {
