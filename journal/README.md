@@ -194,6 +194,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
 - [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
+- [saved-schedules](saved-schedules.md): Which saved schedules changed their result in 0.4.0, and which change is a regression.
 
 ## Bugs
 

@@ -39,7 +39,7 @@ The index also replaces `confirm_position`, the comparison of edges' reports of 
 ## What failed
 
 - **Holding a skip until the index decides.** A chunk of which fog nodes delivered 8 stripes has no verified key id, and a player may
-  never reach a server again. A held skip is therefore logged after 1 s (5 s before), unless a record or an unknown key shows a break. This guess remains.
+  never reach a server again. A held skip is therefore logged after 300 ms (5 s and then 1 s before; see [saved-schedules](saved-schedules.md)), unless a record or an unknown key shows a break. This guess remains.
 - **Believing one edge's higher serial.** `StaleEdgeTest` ended the match of all 9 players. A signed record now ends a match at once.
   Without one, two edges must still agree that it has ended, but never where.
 - **Taking an edge's stripe or refusal as proof of the match.** A repair request names no match, so a returning player logged 93 chunks of a break.

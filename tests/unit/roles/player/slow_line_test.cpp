@@ -205,11 +205,11 @@ TEST(SlowLineTest, OpenBugPolicedViewerIsLoweredBeforeItSkipsForASecond) {
 }
 
 // journal/bugs/policer-reported-as-shortage.md
-TEST(SlowLineTest, OpenBugPolicerIsNotReportedAsAShortage) {
+TEST(SlowLineTest, PolicerIsNotReportedAsAShortage) {
   const bool has_shortage = has_policed_player([](const TestNode& player) {
     return testing::Value(player.renditions, Contains(Pair(500, shortage)));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_shortage), "has_shortage");
+  EXPECT_FALSE(has_shortage);
 }
 
 TEST(SlowLineTest, DistantViewerOnANarrowLineDoesNotRequestItsDirectStripesAgain) {
