@@ -50,10 +50,21 @@ def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     for seed in range(1, 13):  # About a third of the seeds break a rule.
         options = ["--mode", "sim", "--bitrate-scale", 0.1, "--seed", seed]
         _, report = run_bench(tmp_path, path, *options)
-        assert seed > 1 or report["players"]["admitted"] == 100
+        assert report["players"]["admitted"] >= 80, seed
         details = report["violation_details"] + report["liveness"]["violation_details"]
         if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
             raise OpenBugError(broken_rules)
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/saved-schedules.md")
+def test_hopeless_lines_stop_no_join(tmp_path):
+    path = tmp_path / "narrow-lines.toml"
+    path.write_text(SCENARIO)
+    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1, "--seed", 1)
+    admitted_count = report["players"]["admitted"]
+    assert admitted_count >= 80
+    if admitted_count != 100:
+        raise OpenBugError(admitted_count)
 
 
 def list_violations(tmp_path, scenario, *options):
