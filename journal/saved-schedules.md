@@ -44,10 +44,13 @@ and one such seed of each is the new expected failure. These did not, and their 
 | 15000370 | An admission during an overload |
 | 810133 | A skip before a second edge could answer; 10083 shows it now |
 
-Four more still fail, with other rules than before.
+Four more still fail, with other rules than before, which their files now allow: 14000941 breaks `skip_not_logged` and `no_edge_asked`
+instead of `direct_stripe_stopped`; `random-narrow-line` also breaks `no_edge_asked`; 15005557 also breaks `join_unanswered`; and 9700343
+breaks only `no_second_edge_asked`.
 
 ## New schedules
 
 Of 300 with controls from seed 100,010,000, 22 break a rule: none of 60 mild ones, 8 of 60 transient ones and 14 of 180 severe ones.
-Ten have an unlogged skip, one a false skip, two an admission while joins are frozen, and none a failed assertion. The 10,000 were
+Ten have an unlogged skip, one a false skip, two an admission while joins are frozen, and none a failed assertion. Of the other nine, three have an
+unanswered join, three a p99 delay over 3 s, two a decodable chunk that was skipped, and one a player that stays stopped. The 10,000 were
 not run, since these already miss the target of none.

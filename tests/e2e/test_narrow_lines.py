@@ -62,7 +62,7 @@ def test_hopeless_lines_stop_no_join(tmp_path):
     path.write_text(SCENARIO)
     _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1, "--seed", 1)
     admitted_count = report["players"]["admitted"]
-    assert admitted_count >= 80
+    assert admitted_count >= 92
     if admitted_count != 100:
         raise OpenBugError(admitted_count)
 

@@ -1,6 +1,7 @@
 // What a player that lies in its updates can take from edges and fog nodes.
 #include "testing/fakes/modified_player.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/fog/fog_node.h"
@@ -59,6 +60,15 @@ TEST(ModifiedPlayerTest, OneLeaseKeepsAtMostThreeStreams) {
       ASSERT_EQ(count_streams({&host}), 3) << uses_repair_requests;
     }
   }
+}
+
+// journal/modified-players.md
+TEST(ModifiedPlayerTest, OpenBugOneLeaseHoldsAtMostTwoStreams) {
+  SmallCluster cluster({}, 40, 0, 4);
+  const TestNode& host =
+      add_modified_player(cluster, {.requests_direct_stream = true, .reuses_lease = true});
+  cluster.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_streams({&host}), 2), "count_streams");
 }
 
 TEST(ModifiedPlayerTest, FalseUpdatesDoNotEvadeTheStreamLimit) {
