@@ -27,6 +27,10 @@ The regression, on seeds 1 to 10 of `transient-fog-cpu-limit`:
 Our guess was that larger statuses use up the small edges. That does not fit: in the seconds before the fault, the edges send 7.6 to
 7.9 Mbps, against 8.3 to 8.5 with 0.3.0.
 
+Traces then showed two causes on saturated uplinks: a redundant checkpoint of 21 bytes in every `EdgeStatus`, and receipts that take a
+fifth of the fog nodes' spare upload. Ten seeds had also flattered 0.3.0: of 40, it fails 7, against 18 now. A prototype that omits the
+checkpoint and defers a backlogged node's receipts fails 8. It is not merged: it has no unit tests, and changes the result of 14 saved schedules.
+
 A second open regression may have the same cause. The scenario of `test_narrow_lines.py` admits 92, 87, 94 and 94 of 100 viewers on
 seeds 1 to 4, against 100, 97, 100 and 100 with 0.3.0. As many are carried as before. Its assertion of 100 for seed 1 is now the
 expected failure `test_hopeless_lines_stop_no_join`.
