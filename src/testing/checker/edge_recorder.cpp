@@ -88,7 +88,8 @@ class EdgeRecorder final : public GrantRecorder {
       grants_.erase(index);
     }
     if (update.send_time < player.send_time) return;
-    player.id = update.player_id;
+    // After a change of account, the same address requests a new admission.
+    if (std::exchange(player.id, update.player_id) != update.player_id) player.is_admitted = false;
     player.send_time = update.send_time;
     player.receive_time = now;
     player.requested_mask = update.direct_mask & all_data_stripes_mask;

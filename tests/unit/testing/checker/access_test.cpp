@@ -269,6 +269,16 @@ TEST_F(AccessTest, OnlyARestartIsAdmittedWhileJoinsAreFrozen) {
   EXPECT_EQ(finish_at(6100ms), (RuleCounts{{"admitted_while_frozen", 1}}));
 }
 
+TEST_F(AccessTest, RestartAfterAChangeOfAccountIsAdmittedWhileJoinsAreFrozen) {
+  grant_key(0s, 7);
+  change_account_at_5_s();
+  grant_key(5100ms, 7);
+  execute_command({5200ms, freeze_joins});
+  get_node(player).record_leave(5300ms);
+  admit_player(player, 6s);
+  EXPECT_THAT(finish_at(6100ms), IsEmpty());
+}
+
 TEST_F(AccessTest, RestartWithinTheGracePeriodMustBeAdmitted) {
   description.do_restarts_keep_admission = true;
   get_node(player).record_leave(5s);
