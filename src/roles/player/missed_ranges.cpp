@@ -24,7 +24,12 @@ RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
                               const MissedRange& range) {
   RangeResolution result = index.resolve_range(range.track_id, range.match, range.first, range.end);
   if (range.awaits_match_end) {
-    if (result.open_sequence) return {.open_sequence = range.first};
+    // After limit_ranges, a checkpoint may cover the range before the end record exists.
+    if (result.open_sequence ||
+        (!result.ranges.empty() &&
+         index.find_match_end(range.track_id, range.match, range.first) == nullptr)) {
+      return {.open_sequence = range.first};
+    }
     return has_plausible_match_end(index, range) ? result : RangeResolution{};
   }
   if (result.open_sequence && range.track_id == bound.track_id && range.match == bound.match) {

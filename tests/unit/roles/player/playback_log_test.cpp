@@ -160,6 +160,20 @@ TEST_F(PlaybackLogTest, LogsTheLastChunksBeforeAShortBreakThatTheLeaderHasMissed
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5"));
 }
 
+TEST_F(PlaybackLogTest, KeepsTheRangeOfAnEndedMatchUntilItsEndRecordArrives) {
+  play_sequence(1, 4);
+  receive_index();
+  log.end_session(infinite_future);
+  log.start_match({.serial = 2});
+  stream.add_verified_chunk({.sequence = make_sequence(1, 7)});
+  play_sequence(1, 7);
+  ASSERT_TRUE(log.has_open_range());
+  index.add_match(1, make_sequence(1, 8));
+  receive_index();
+  EXPECT_THAT(events,
+              ElementsAre("play 1:4", "gap 1:5", "discontinuity 1:7", "late 1:5", "late 1:6"));
+}
+
 TEST_F(PlaybackLogTest, LogsNoLongBreakThatTheLeaderHasMissed) {
   play_sequence(1, 4);
   log.end_match();
