@@ -280,6 +280,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   session.pacing_rate =
       context_.server.get_peer(peer).is_reliable() ? Bitrate{} : update.downlink_rate;
   session.playback_sequence = update.playback_sequence;
+  session.match = update.match;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   if (session.has_lease() || !update.is_home ||

@@ -68,7 +68,8 @@ struct EdgeSession {
   std::vector<TrackId> excluded_track_ids;  // See RenditionExclusion.
   Bitrate max_rate;                         // These two are as in the last PlayerUpdate.
   SequenceNumber playback_sequence;
-  Bitrate pacing_rate;  // Of direct stripes. Zero: unpaced.
+  std::optional<MatchId> match;  // PlayerUpdate::match of the latest accepted update.
+  Bitrate pacing_rate;           // Of direct stripes. Zero: unpaced.
 
   // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
   bool is_first_join = false;

@@ -193,6 +193,10 @@ void TrackSwitcher::send_pending_offer(TimePoint now, PeerIndex peer, const Pend
 void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
                                TrackSwitch message) {
   if (sessions_.authorize_track(now, peer, target) != MatchAccess::granted) return;
+  // The player would take the offer's latest chunk and keys as those of its ended match.
+  const std::optional<MatchId>& session_match = sessions_.get_session(peer).match;
+  const std::optional<MatchId>& current_match = context_.server.get_peer(peer).match;
+  if (session_match && current_match && session_match->serial < current_match->serial) return;
   // Without a record, the end is the later of the edge's last chunk and the player's position.
   if (message.has_gap) {
     message.end_sequence =
