@@ -462,8 +462,9 @@ void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber a
     session.start_sequence = session.track->store.find_start_after(admission_sequence);
   } else {
     const SequenceNumber start = session.track->store.choose_start_sequence(now);
-    session.start_sequence =
-        start.is_set() && reserve_catch_up(now, *session.track, start) ? start : SequenceNumber{};
+    const bool is_usable = start.is_set() && !matches_.precedes_match(*session.track, start) &&
+                           reserve_catch_up(now, *session.track, start);
+    session.start_sequence = is_usable ? start : SequenceNumber{};
   }
   if (!session.start_sequence.is_set()) seeking_peers_[session.track->id].insert(peer);
 }

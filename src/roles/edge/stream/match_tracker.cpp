@@ -28,6 +28,11 @@ bool MatchTracker::has_missed_start(std::uint64_t stream_id, TrackId track_id) c
   return !is_break(match) && match != get_controlled_match(stream_id);
 }
 
+bool MatchTracker::precedes_match(const EdgeTrack& track, SequenceNumber sequence) const {
+  const IndexRecord* span = index_.get_chain(track.id).find_record(sequence);
+  return span != nullptr && span->match.serial < find_match(track).value_or(MatchId{}).serial;
+}
+
 SequenceNumber MatchTracker::get_last_servable_sequence(const EdgeTrack& track) const {
   if (track.stream == nullptr) return live_position;
   const MatchId match = get_match(track.stream->id, track.id);

@@ -31,6 +31,8 @@ class MatchTracker {
   }
   // True if the index shows a `start-match` that the edge's controls lack.
   [[nodiscard]] bool has_missed_start(std::uint64_t stream_id, TrackId track_id) const;
+  // True if the span of `sequence` has a lower serial than the track's current match.
+  [[nodiscard]] bool precedes_match(const EdgeTrack& track, SequenceNumber sequence) const;
   // In a break, the last chunk that is known to precede it. Otherwise live_position.
   [[nodiscard]] SequenceNumber get_last_servable_sequence(const EdgeTrack& track) const;
 

@@ -331,14 +331,6 @@ bool ChunkAssembler::recover_chunk(SequenceNumber sequence, PendingChunk& chunk)
 
 bool ChunkAssembler::release_next(TimePoint now) {
   const auto entry = chunks_.begin();
-  // Just after `start-match`, the latest keyframe is in the break.
-  if (!has_released() && log_.precedes_match(stream_.get_track_id(), next_sequence_) &&
-      next_sequence_.get_epoch() == stream_.get_latest_sequence().get_epoch() &&
-      next_sequence_ <= stream_.get_latest_sequence()) {
-    if (entry != chunks_.end() && entry->first == next_sequence_) remove_chunk(entry);
-    set_start(next_sequence_.get_next());
-    return true;
-  }
   if (entry == chunks_.end() || entry->first != get_next_sequence()) {
     const SequenceNumber expired = stream_.get_expired_sequence();
     if (get_next_sequence() > expired || get_next_sequence().get_epoch() != expired.get_epoch()) {
