@@ -8,12 +8,12 @@ of a message moves every trajectory, so after the index, the receipts and the st
 | Schedule | Rule | Finding |
 |---|---|---|
 | 10529, 700223 | `skip_not_logged` | **A regression, fixed.** The log held an unproven skip for 1 s, which is all the time that the checker allows, and the player crashed or the run ended. With 300 ms both pass. 300 new schedules with controls give the same failures with either hold, so the shorter one cost no false skip |
-| `transient-fog-cpu-limit`, `transient-late-direct-stripes` | `window_p99_over_3_s` | **A regression, open.** See below |
+| `transient-fog-cpu-limit`, `transient-late-direct-stripes` | `window_p99_over_3_s` | **A regression, fixed;** the failures that 0.3.0 also has remain. See below |
 | 1295 | `skip_not_logged` | Behind a slow edge, the player logs three chunks too late. Of ten other seeds, one breaks this rule, and none with 0.3.0. Not traced |
 | 10083, 8000487 | `no_second_edge_asked` | A known bug. Of ten other seeds each, 0 and 2 break it with either program |
 | 100002111 | `decodable_chunk_skipped` | It has controls, so 0.3.0 cannot run it. Not traced |
 
-The last four rows moved to `known-bugs/`. They are not fixed.
+The last four rows moved to `known-bugs/`. The last three are not fixed.
 
 The regression, on seeds 1 to 10 of `transient-fog-cpu-limit`:
 
@@ -24,8 +24,46 @@ The regression, on seeds 1 to 10 of `transient-fog-cpu-limit`:
 | `b98e7396` to `26eeb3e1` | 9 | 110, 780 |
 | After the deletion of `epoch_starts` | 6 | 72, 159 |
 
-Our guess was that larger statuses use up the small edges. That does not fit: in the seconds before the fault, the edges send 7.6 to
-7.9 Mbps, against 8.3 to 8.5 with 0.3.0.
+### Cause
+
+We first dismissed larger statuses, because the edges sent no more than with 0.3.0 before the fault. That was the wrong interval. After
+the fault, the edges and the fog nodes send at their caps for over 5 s, so each control byte displaces stripe data. Summing the
+`send_control` rows of `--trace` by role, peer and second showed two increases (seed 2):
+
+| Traffic | `a6644dda` | Before the fix | After it |
+|---|---|---|---|
+| Mean size of an edge's replies to players in second 27; there are over 3,000 | 126 B | 151 B (158 B at `b98e7396`) | 130 B |
+| Fog nodes to players and schedulers in second 29 | 16 kB | 118 kB | 19 kB |
+| Stripes from fog nodes in second 29; the stream needs 23,200 | 24,411 | 24,168 | 24,408 |
+
+- **The index.** Each `EdgeStatus` had a checkpoint of about 21 bytes, which repeated the request's `newest_id` and the status's
+  `latest_sequence`. That took about 4% of the edges' upload. An empty `IndexUpdate` now encodes this case without loss. Requesting the
+  index less often would have delayed the logging of skips.
+- **The receipts.** Offers and reports take under 1% of a node's upload, but about a fifth of the spare upload that drains its queue.
+  A node with a backlog now defers both by up to one receipt period. The scheduler already credits a serial for two periods and 10 s,
+  so only those 10 s remain for lost offers. First offers, and those for a new match or scheduler, are not deferred.
+- The stream claims take 8 kB/s, or 0.4% of the edges' upload, and are unchanged.
+
+| Seeds that break `window_p99_over_3_s` | 1 to 10 | 11 to 20 | 21 to 40 | All 40 |
+|---|---|---|---|---|
+| 0.3.0 | 0 | 3 | 4 | 7 |
+| Before the fix | 6 | 6 | 6 | 18 |
+| With the empty `IndexUpdate` alone | 2 | | | |
+| With both changes | 0 | 5 | 3 | 8 |
+
+The failure rate is that of 0.3.0 again, which is not zero: seeds 1 to 10 were a favourable sample. The limit is 60 skips in 5 s, and
+a typical run has 40. Two of the 40 seeds skip over 600 chunks, with 0.3.0 and with the fix, but none did before the fix. Neither kind
+of failure is traced. The two changes have no unit tests yet.
+
+### Other schedules after the fix
+
+The fix moves every trajectory again. These files have another result, and have not been moved:
+
+| Change | Schedules |
+|---|---|
+| In `random/`, and now fail | 10529 (`skip_not_logged`; it fails on 1 of 11 seeds before and after the fix), 15007803, 9609694 (both failed on other seeds before) |
+| Now pass | `transient-fog-cpu-limit-seed-1`, `transient-late-direct-stripes`, 1295, 10083, 8000487, 9603222, 15007803-seed-6, 100002111, 100010004, 100010034 |
+| Also breaks `delivered_chunk_skipped` | 13000221, on none of ten other seeds |
 
 Traces then showed two causes on saturated uplinks: a redundant checkpoint of 21 bytes in every `EdgeStatus`, and receipts that take a
 fifth of the fog nodes' spare upload. Ten seeds had also flattered 0.3.0: of 40, it fails 7, against 18 now. A prototype that omits the
