@@ -92,6 +92,9 @@ class FogNodeImpl final : public FogNode {
       update_sites();
       update_stripe_indices();
       update_capacity();
+      // The queue delay is stale while the queue is empty.
+      receipts_.set_backlog(forwarder_.has_backlog() &&
+                            forwarder_.get_next_timeout() != infinite_future);
       receipts_.run_tick(now, registration_.find_site_id(now),
                          registration_.get_channel().get_path().get_message_limit());
     }

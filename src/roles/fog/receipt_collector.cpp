@@ -40,7 +40,7 @@ std::optional<ReceiptOffer> ReceiptCollector::handle_update(TimePoint now,
   if (current && !has_receipt) return std::nullopt;
   if (!next && site_id_ && schedulers_[*site_id_].first_serial != 0 &&
       (!current || current->site_id != site_id_ || update.needs_receipt_serial ||
-       now - offer_time >= period_)) {
+       now - offer_time >= period_ + deferral_)) {
     Scheduler& scheduler = schedulers_[*site_id_];
     next = {*site_id_, next_serial_, compute_serial_proof(scheduler.proof_key, next_serial_)};
     scheduler.open_serials.insert(next_serial_++);
@@ -104,6 +104,7 @@ void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site
 }
 
 void ReceiptCollector::flush_receipts(TimePoint now) {
+  set_backlog(false);
   for (const auto& [site_id, scheduler] : schedulers_)
     send_due_receipts(now, site_id, max_reports_per_tick);
 }
@@ -113,7 +114,7 @@ std::size_t ReceiptCollector::send_due_receipts(TimePoint now, std::uint32_t sit
   std::size_t report_count = 0;
   std::vector<Receipt> receipts;
   for (auto& [serial, closed] : schedulers_[site_id].closed_receipts) {
-    if (now < closed.due_time || closed.receipt.byte_count == 0) continue;
+    if (now < closed.due_time + deferral_ || closed.receipt.byte_count == 0) continue;
     closed.due_time = now + std::max(min_retry_interval, (now - closed.close_time) / 4);
     receipts.push_back(closed.receipt);
     if (receipts.size() < max_receipts_per_report_) continue;

@@ -25,6 +25,9 @@ class ReceiptCollector {
                                                           const SubscriptionUpdate& update);
   void end_subscription(TimePoint now, std::uint64_t subscription_id);
   void handle_status(std::uint32_t site_id, const ReceiptStatus& status);
+  // While `has_backlog`, periodic offers and reports wait for up to one further receipt period.
+  // They would otherwise use the spare upload that drains the stripe queue.
+  void set_backlog(bool has_backlog) { deferral_ = has_backlog ? period_ : 0us; }
   // Call a few times per second. `site_id` is that of the scheduler that the node uses, if any.
   void run_tick(TimePoint now, std::optional<std::uint32_t> site_id, std::size_t max_message_size);
   // Sends the receipts that have not been sent yet, without awaiting replies.
@@ -59,6 +62,7 @@ class ReceiptCollector {
   void send_report(TimePoint now, std::uint32_t site_id, std::vector<Receipt> receipts);
 
   Duration period_;
+  Duration deferral_{};
   Duration min_report_interval_;
   Sender send_report_;
   std::size_t max_receipts_per_report_ = 1;
