@@ -6,6 +6,7 @@
 #include "roles/edge/players/repair_service.h"
 #include "roles/edge/stream/index_replies.h"
 #include "roles/edge/stream/track_status.h"
+#include "wire/index_compaction.h"
 #include "wire/trusted_keys.h"
 
 namespace fogrelay::edge {
@@ -132,6 +133,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   if (awaits_catalog)
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
   add_index_updates(context_, peer, update.index_requests, status);
+  compact_index_updates(update.index_requests, status);
   context_.send_message(peer, status);
   return nullptr;
 }
@@ -307,6 +309,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
   if (!status.lease.empty() && !update.match) status.match = matches_.find_match(*session.track);
   add_index_updates(context_, peer, update.index_requests, status);
+  compact_index_updates(update.index_requests, status);
   context_.send_message(peer, status);
   switcher_.send_switch(now, peer);
   report_sample(now, peer, update, status);

@@ -4,6 +4,7 @@
 
 #include "policy/capacity.h"
 #include "transport/playback_counts.h"
+#include "wire/index_compaction.h"
 
 namespace fogrelay::player {
 namespace {
@@ -97,9 +98,11 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_)
       base_totals_ = acknowledged_totals_ = reported_totals_;
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
-    for (const IndexUpdate& update : status->index_updates)
-      timeline_.handle_index_update(now, update,
-                                    edge.get_trusted_keys().get_accepted_origin_keys());
+    for (const IndexUpdate& update : status->index_updates) {
+      timeline_.handle_index_update(
+          now, expand_index_update(update, *status, timeline_.get_log().get_index()),
+          edge.get_trusted_keys().get_accepted_origin_keys());
+    }
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
     const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
