@@ -195,6 +195,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
 - [saved-schedules](saved-schedules.md): Which saved schedules changed their result in 0.4.0, and which change is a regression.
+- [remaining-unlogged-skips](remaining-unlogged-skips.md): The causes of the unlogged and false skips in schedules with controls, and which remain.
 
 ## Bugs
 

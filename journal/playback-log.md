@@ -22,7 +22,7 @@ chunks of that match. A skip behind the position is *late*: it names its track, 
 | Ranges outlive tracks, matches and sessions, and a stopped track ends where the index says | Of 21 saved schedules, 14 had an unlogged or false skip before, and 9 afterwards |
 | Fog nodes relay the span records | 9 became 4, together with the timeout of held skips. We expected edges to suffice, but in eight schedules the player never reaches one again |
 | A session compares a keyframe's switch point with the last played media time | A change of account to another rendition repeats no frame |
-| A session passes over the chunks that the index puts before its match | A player that joins just after `start-match` logged up to 14 chunks of the break, where the edge had named a keyframe |
+| A session passes over the chunks that the index puts before its match ([now the edge's rule](remaining-unlogged-skips.md)) | A player that joins just after `start-match` logged up to 14 chunks of the break, where the edge had named a keyframe |
 | An ended lease suspends playback, and stripes still prove that chunks exist | It deletes a queue of 2,048 held datagrams |
 | The next session presents the previous lease as proof of access | An expired token is denied when the next match starts. It deletes a delay of 10 minutes |
 
