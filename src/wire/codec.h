@@ -13,7 +13,6 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <optional>
-#include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 #include <string>
 #include <type_traits>
@@ -24,6 +23,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/units.h"
+#include "wire/field_reader.h"
 #include "wire/track.h"
 
 namespace fogrelay::inline wire {
@@ -70,7 +70,6 @@ Value from_varint(std::uint64_t varint) {
     return Duration{
         std::clamp(static_cast<std::int64_t>(varint), -max_duration_count, max_duration_count)};
   } else if constexpr (std::is_same_v<Value, TrackId>) {
-    if (varint > UINT16_MAX) throw protozero::exception{};
     return TrackId{static_cast<std::uint16_t>(varint)};
   } else if constexpr (std::is_class_v<Value>) {
     return Value{varint};
@@ -124,44 +123,50 @@ bool write_field(protozero::pbf_writer& writer, std::uint32_t number, const Valu
   return true;
 }
 
-// Throws protozero::exception if the field is malformed.
+template <typename Message>
+[[nodiscard]] bool read_message(ByteView bytes, Message& message);
+
+// Returns false if `field` is malformed.
 template <typename Value>
-void read_field(protozero::pbf_reader& reader, Value& value) {
+[[nodiscard]] bool read_field(const EncodedField& field, Value& value) {
+  const ByteView bytes = field.bytes;
   if constexpr (is_optional<Value>) {
-    read_field(reader, value.emplace());
+    return read_field(field, value.emplace());
   } else if constexpr (is_repeated<Value>) {
-    read_field(reader, value.emplace_back());
+    return read_field(field, value.emplace_back());
   } else if constexpr (is_varint<Value>) {
-    if (reader.wire_type() != protozero::pbf_wire_type::varint) throw protozero::exception{};
-    value = from_varint<Value>(reader.get_uint64());
+    value = from_varint<Value>(field.varint);
+    return field.type == WireType::varint &&
+           (!std::is_same_v<Value, TrackId> || field.varint <= UINT16_MAX);
   } else {
-    if (reader.wire_type() != protozero::pbf_wire_type::length_delimited) {
-      throw protozero::exception{};
-    }
-    const protozero::data_view view = reader.get_view();
-    const ByteView bytes = to_byte_view({view.data(), view.size()});
+    if (field.type != WireType::length_delimited) return false;
     if constexpr (is_byte_string<Value>) {
       value.assign(bytes.begin(), bytes.end());
     } else if constexpr (is_byte_array<Value>) {
-      if (bytes.size() != value.size()) throw protozero::exception{};
+      if (bytes.size() != value.size()) return false;
       std::ranges::copy(bytes, value.begin());
     } else if constexpr (std::is_same_v<Value, Address>) {
-      if (bytes.size() != 6 && bytes.size() != 18) throw protozero::exception{};
+      if (bytes.size() != 6 && bytes.size() != 18) return false;
       value = Address::from_ipv4(0, read_big_endian<std::uint16_t>(bytes.last(2).data()));
       std::copy_backward(bytes.begin(), bytes.end() - 2, value.ip.end());
-    } else {
-      for (protozero::pbf_reader nested_reader{view}; nested_reader.next();) {
-        const std::uint32_t tag = nested_reader.tag();
-        bool is_known = false;
-        visit_fields(value, [&](std::uint32_t number, auto& field) {
-          if (number != tag) return;
-          is_known = true;
-          read_field(nested_reader, field);
-        });
-        if (!is_known) nested_reader.skip();
-      }
+    } else if (!read_message(bytes, value)) {
+      return false;
     }
+    return true;
   }
+}
+
+template <typename Message>
+bool read_message(ByteView bytes, Message& message) {
+  bool is_valid = true;
+  while (is_valid && !bytes.empty()) {
+    const std::optional<EncodedField> field = take_field(bytes);
+    if (!field) return false;
+    visit_fields(message, [&](std::uint32_t number, auto& member) {
+      if (number == field->number) is_valid = read_field(*field, member);
+    });
+  }
+  return is_valid;
 }
 
 template <typename Variant, typename Message>
@@ -188,19 +193,14 @@ template <typename Variant, typename Message>
 // Returns nullopt if `bytes` is malformed or holds an unknown alternative.
 template <typename Variant>
 [[nodiscard]] std::optional<Variant> decode_message(ByteView bytes) {
-  try {
-    protozero::pbf_reader reader{to_string_view(bytes).data(), bytes.size()};
-    if (!reader.next()) return std::nullopt;
-    const std::uint32_t index = reader.tag() - 1;
-    if (index >= std::variant_size_v<Variant>) return std::nullopt;
-    return boost::mp11::mp_with_index<std::variant_size_v<Variant>>(index, [&](auto constant) {
-      std::optional<Variant> result{std::in_place, std::in_place_index<constant>};
-      codec::read_field(reader, std::get<constant>(*result));
-      return result;
-    });
-  } catch (const protozero::exception&) {
-    return std::nullopt;
-  }
+  const std::optional<codec::EncodedField> field = codec::take_field(bytes);
+  if (!field || field->number > std::variant_size_v<Variant>) return std::nullopt;
+  return boost::mp11::mp_with_index<std::variant_size_v<Variant>>(
+      field->number - 1, [&](auto index) {
+        std::optional<Variant> result{std::in_place, std::in_place_index<index>};
+        if (!codec::read_field(*field, std::get<index>(*result))) result.reset();
+        return result;
+      });
 }
 
 }  // namespace fogrelay::inline wire

@@ -22,16 +22,11 @@ ByteView encode_origin_message(const OriginMessage& message) {
 }
 
 std::optional<OriginMessage> decode_origin_message(ByteView bytes) {
-  try {
-    protozero::pbf_reader reader{to_string_view(bytes).data(), bytes.size()};
-    if (!reader.next(envelope_field_number, protozero::pbf_wire_type::length_delimited)) {
-      return std::nullopt;
-    }
-    const protozero::data_view content = reader.get_view();
-    return decode_message<OriginMessage>(to_byte_view({content.data(), content.size()}));
-  } catch (const protozero::exception&) {
-    return std::nullopt;
+  while (const std::optional<codec::EncodedField> field = codec::take_field(bytes)) {
+    if (field->number == envelope_field_number && field->type == codec::WireType::length_delimited)
+      return decode_message<OriginMessage>(field->bytes);
   }
+  return std::nullopt;
 }
 
 }  // namespace fogrelay::inline wire
