@@ -12,48 +12,21 @@ set(CMAKE_C_VISIBILITY_PRESET hidden)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
 option(BUILD_SHARED_LIBS "Build a shared library instead of a static one" ON)
-set(HEADER_DIRECTORY /usr/include CACHE PATH "Has boost/, fmt/, nlohmann/, protozero/, simde/, tl/")
-set(DEPENDENCY_DIRECTORY ${PROJECT_BINARY_DIR}/debian-sources CACHE PATH
-    "Has the sources libisal/, libsodium/ and mbedtls/")
 include(../sources.cmake)
-
-if(NOT EXISTS ${DEPENDENCY_DIRECTORY}/mbedtls)
-  execute_process(COMMAND ${repository}/tools/fetch-debian-sources ${DEPENDENCY_DIRECTORY}
-                          libisal libsodium mbedtls COMMAND_ERROR_IS_FATAL ANY)
-endif()
-# Links keep the host's C library off the target's include path.
-set(include_directory ${PROJECT_BINARY_DIR}/include)
-file(MAKE_DIRECTORY ${include_directory})
-foreach(name boost fmt nlohmann protozero simde tl)
-  file(CREATE_LINK ${HEADER_DIRECTORY}/${name} ${include_directory}/${name} SYMBOLIC)
-endforeach()
+include(${repository}/packaging/cross/dependencies.cmake)
+fetch_source_packages(libisal mbedtls)
+link_host_headers(boost fmt nlohmann protozero simde tl)
 file(CREATE_LINK ${DEPENDENCY_DIRECTORY}/libisal/include ${include_directory}/isa-l SYMBOLIC)
-set(sodium ${DEPENDENCY_DIRECTORY}/libsodium/src/libsodium)
-set(VERSION 1.0.18)
-set(SODIUM_LIBRARY_VERSION_MAJOR 10)
-set(SODIUM_LIBRARY_VERSION_MINOR 3)
-configure_file(${sodium}/include/sodium/version.h.in ${include_directory}/sodium/version.h)
-include_directories(SYSTEM ${include_directory} ${sodium}/include ${sodium}/include/sodium
-                    ${DEPENDENCY_DIRECTORY}/mbedtls/include)
+include_directories(SYSTEM ${DEPENDENCY_DIRECTORY}/mbedtls/include)
 include_directories(${source_directory} ${runtime_directory})
-add_compile_definitions(NDEBUG SODIUM_STATIC "MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
-add_compile_options(-g0)
-if(NOT WIN32)  # There, the sections' padding exceeds what the linker removes.
-  add_compile_options(-ffunction-sections -fdata-sections)
-endif()
+add_compile_definitions("MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
 
-file(GLOB_RECURSE dependency_sources ${sodium}/*.c)
-list(FILTER dependency_sources EXCLUDE REGEX "/(scryptsalsa208sha256|randombytes/internal)/|/version.c$")
-add_library(dependencies OBJECT ${dependency_sources}
-            ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
+add_library(dependencies OBJECT ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aes.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aesni.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/platform_util.c)
 target_include_directories(dependencies PRIVATE ${DEPENDENCY_DIRECTORY}/libisal/include)
 target_compile_options(dependencies PRIVATE -O2 -w)
-target_compile_definitions(dependencies PRIVATE CONFIGURED _GNU_SOURCE
-  $<$<NOT:$<BOOL:${WIN32}>>:HAVE_PTHREAD> $<$<EQUAL:${CMAKE_SIZEOF_VOID_P},8>:HAVE_TI_MODE>
-  $<$<STREQUAL:${CMAKE_C_BYTE_ORDER},LITTLE_ENDIAN>:NATIVE_LITTLE_ENDIAN>)
 add_library(erasure_kernel OBJECT ${runtime_directory}/erasure_kernel.cpp)
 file(CONFIGURE OUTPUT simd/wasm_simd128.h
      CONTENT "#define SIMDE_ENABLE_NATIVE_ALIASES\n#include <simde/wasm/simd128.h>\n")
@@ -84,7 +57,7 @@ set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -include${run
 target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO
                            "FMT_STATIC_THOUSANDS_SEPARATOR=','")
 find_package(Threads REQUIRED)
-target_link_libraries(fogrelay PRIVATE dependencies erasure_kernel Threads::Threads)
+target_link_libraries(fogrelay PRIVATE sodium dependencies erasure_kernel Threads::Threads)
 if(WIN32)
   file(CONFIGURE OUTPUT ${include_directory}/arpa/inet.h CONTENT "#include <ws2tcpip.h>\n")
   target_compile_definitions(fogrelay PRIVATE _WIN32_WINNT=0x0a00 NOMINMAX WIN32_LEAN_AND_MEAN
