@@ -9,7 +9,7 @@
 namespace fogrelay::inline wire {
 namespace {
 
-constexpr std::size_t lease_body_size = 46;
+constexpr std::size_t lease_body_size = 62;
 constexpr std::size_t lease_size = lease_body_size + sizeof(Key128) + sizeof(Key256);
 
 std::string format_token_mac(const Key256& mac) {
@@ -139,6 +139,8 @@ Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
   write_big_endian(&bytes[26], lease.match.stream_id);
   write_big_endian(&bytes[34], lease.match.serial);
   write_big_endian(&bytes[38], lease.player_id);
+  write_big_endian(&bytes[46], lease.start_time.count());
+  write_big_endian(&bytes[54], lease.predecessor_player_id);
   // The MAC is also the id of the key.
   const Key128 mac =
       truncate_key(derive_key(cluster_secret, "lease", {ByteView{bytes}.first(lease_body_size)}));
@@ -154,7 +156,9 @@ std::optional<Lease> parse_lease(ByteView bytes) {
                .track_id = {read_big_endian<std::uint16_t>(&bytes[24])},
                .match = {read_big_endian<std::uint64_t>(&bytes[26]),
                          read_big_endian<std::uint32_t>(&bytes[34])},
-               .player_id = read_big_endian<std::uint64_t>(&bytes[38])};
+               .player_id = read_big_endian<std::uint64_t>(&bytes[38]),
+               .start_time = Duration{read_big_endian<std::int64_t>(&bytes[46])},
+               .predecessor_player_id = read_big_endian<std::uint64_t>(&bytes[54])};
 }
 
 std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes) {

@@ -60,8 +60,8 @@ struct MatchId {
   }
 };
 
-// What an edge gives an admitted or queued viewer. Every edge and scheduler honours it. Both times
-// are since the Unix epoch, and are rounded up by under 1.05 s unless match.serial is zero.
+// What an edge gives an admitted or queued viewer. Every edge and scheduler honours it. The times
+// are since the Unix epoch.
 struct Lease {
   std::uint64_t viewer_id = 0;
   Duration expiry{};         // Until then it proves admission. Zero for a queued viewer.
@@ -70,6 +70,9 @@ struct Lease {
   MatchId match;             // Such a channel serves only this match.
   // The player that was admitted. All sessions that present the lease count as its stream.
   std::uint64_t player_id = 0;
+  Duration start_time{};  // When the player was admitted or, if it is queued, began to wait.
+  // The account's player whose admission this one has taken over in a restart. Zero: none.
+  std::uint64_t predecessor_player_id = 0;
 };
 [[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, const Lease& lease);
 // Returns what `bytes` claims, without verifying it.

@@ -482,12 +482,13 @@ struct DelayProbe {
   Duration receive_time{};  // In the reply, on the receiver's clock.
 };
 
-// Why an edge must end a session.
+// Why an edge must end or throttle a session.
 enum class StreamVerdict : std::uint8_t {
   none,
   too_many_streams,  // Enough earlier streams of the account run.
   too_many_starts,   // The account has recently started many times its limit.
-  overused_lease,    // The sessions of the lease take more than one player needs.
+  overused_lease,    // The lease has more home edges than one player needs.
+  excess_stripes,    // The lease takes more stripes than that. The session continues, throttled.
 };
 
 // One session at one edge.
@@ -502,6 +503,7 @@ struct StreamClaim {
   bool is_home = false;
   std::uint32_t max_stream_count = 0;  // Of the account. Zero: no limit.
   StreamVerdict verdict{};             // In a reply.
+  std::uint32_t throttle_ms = 0;       // With StreamVerdict::excess_stripes.
 };
 
 // Edge to scheduler, in a cluster datagram. The reply lists the sessions that must end.

@@ -54,7 +54,7 @@ TEST_F(LeaseIssuerTest, LeaseOpensChannelsOnlyForItsMatch) {
     (*config.match_serials)[stream_id] = serial;
     ASSERT_EQ(authorize_viewer(config, now, viewer, stream_id), MatchAccess::granted);
     const Bytes lease = issuer.refresh_lease(config, now, viewer, false, TrackId{3});
-    EXPECT_EQ(lease.size(), 94);
+    EXPECT_EQ(lease.size(), 110);
     EXPECT_EQ(config.keys->open_lease(lease).value_or(Lease{}).track_id, TrackId{3});
     auto holder = std::get<Principal>(authenticate_peer(
         config, now, PeerRole::viewer, {.kind = CredentialKind::lease, .bytes = lease}));

@@ -154,10 +154,11 @@ BOOST_DESCRIBE_STRUCT(ContentKeyGrant, (), (keys))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
 BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions, format))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
-BOOST_DESCRIBE_ENUM(StreamVerdict, none, too_many_streams, too_many_starts, overused_lease)
+BOOST_DESCRIBE_ENUM(StreamVerdict, none, too_many_streams, too_many_starts, overused_lease,
+                    excess_stripes)
 BOOST_DESCRIBE_STRUCT(StreamClaim, (),
                       (viewer_id, player_id, start_age_ms, update_age_ms, session_index,
-                       stripe_count, is_home, max_stream_count, verdict))
+                       stripe_count, is_home, max_stream_count, verdict, throttle_ms))
 BOOST_DESCRIBE_STRUCT(StreamReport, (), (claims, scheduler_time, edge_time, site_id))
 BOOST_DESCRIBE_STRUCT(KeyCertificate, (), (origin_public_key, server_public_key, signature))
 BOOST_DESCRIBE_STRUCT(KeyUpdate, (),
