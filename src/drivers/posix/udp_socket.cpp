@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
+#include <sys/time.h>
 
 #include <algorithm>
 #include <bit>
@@ -105,7 +106,8 @@ UdpSocket::UdpSocket(const Address& bind_address, const UdpSocketOptions& option
     : descriptor_(check_system_call(
           socket(get_address_family(bind_address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
           "cannot create a UDP socket for " + format_address(bind_address))),
-      has_segmentation_offload_(set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)),
+      has_segmentation_offload_(options.uses_offload &&
+                                set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)),
       avoids_fragments_(options.avoids_fragments),
       called_addresses_(options.called_addresses) {
   if (called_addresses_) {
@@ -125,7 +127,7 @@ UdpSocket::UdpSocket(const Address& bind_address, const UdpSocketOptions& option
   local_address_ = bind_socket(get_descriptor(), bind_address);
   set_buffer_size(get_descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   set_buffer_size(get_descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
-  set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);
+  if (options.uses_offload) set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);
   if (options.records_arrival_time)
     set_socket_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP, 1);
   if (!options.reports_send_errors) return;

@@ -21,6 +21,7 @@ struct UdpSocketOptions {
   bool shares_port = false;           // SO_REUSEPORT.
   bool reuses_address = false;        // SO_REUSEADDR.
   unsigned interface_index = 0;       // Binds the socket to that interface, unless it is 0.
+  bool uses_offload = true;           // UDP_SEGMENT and UDP_GRO.
   bool records_arrival_time = false;  // For a node that defers its input.
   // IP_RECVERR, without which Linux reports a datagram that the qdisc drops as sent. It also queues
   // ICMP errors in the receive buffer: call UdpSocket::discard_errors on POLLERR.
