@@ -10,6 +10,8 @@ namespace fogrelay::inline policy {
 
 // Wire bytes over IPv4.
 inline constexpr std::size_t sctp_acknowledgement_size = 85;
+// The longest delay that RFC 9260 recommends.
+inline constexpr Duration edge_acknowledgement_delay = 200ms;
 inline constexpr std::size_t consent_response_size = 92;
 inline constexpr Duration consent_interval = 2500ms;  // Chromium's. Firefox's is 5 s.
 // Bytes per stripe packet: RtpPayloadEncoder removes at least 3 from 15 of 16.

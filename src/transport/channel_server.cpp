@@ -212,16 +212,33 @@ void ChannelServer::handle_sealed(TimePoint now, const Address& source, ByteView
   }
   if (!peer) return;
 
-  Channel& channel = channels_[*peer];
-  const auto packet = open_packet(channel.peer.keys.client_key, datagram, header_size);
-  if (!packet) return;
-  if (packet->plaintext.empty()) return close_channel(now, *peer);
-  if (source != channel.peer.address) return validate_path(now, *peer, source, datagram, *packet);
-  if (!channel.replay_window.accept_counter(packet->counter)) return;
-  if (is_connect) {
-    handle_fragment(now, *peer, packet->plaintext);
-  } else if (has_packet_type(datagram, PacketType::sealed)) {
-    deliver_message(now, *peer, packet->plaintext);
+  if (const auto packet = open_packet(channels_[*peer].peer.keys.client_key, datagram, header_size))
+    handle_plaintext(now, *peer, source, static_cast<PacketType>(datagram[0]), header_size,
+                     *packet);
+}
+
+void ChannelServer::handle_opened(TimePoint now, const Address& source,
+                                  const OpenedMessage& message) {
+  const Channel& channel = channels_[message.peer];
+  if (channel.state != State::open || channel.id != message.id) return;
+  handle_plaintext(now, message.peer, source, PacketType::sealed, sealed_header_size,
+                   message.packet);
+}
+
+void ChannelServer::handle_plaintext(TimePoint now, PeerIndex peer, const Address& source,
+                                     PacketType type, std::size_t header_size,
+                                     const OpenedPacket& packet) {
+  Channel& channel = channels_[peer];
+  if (packet.plaintext.empty()) return close_channel(now, peer);
+  if (source != channel.peer.address) {
+    return validate_path(now, peer, source, type,
+                         header_size + packet.plaintext.size() + noise::mac_size, packet);
+  }
+  if (!channel.replay_window.accept_counter(packet.counter)) return;
+  if (type == PacketType::connect) {
+    handle_fragment(now, peer, packet.plaintext);
+  } else if (type == PacketType::sealed) {
+    deliver_message(now, peer, packet.plaintext);
   }
 }
 
@@ -443,15 +460,16 @@ void ChannelServer::renew_access(TimePoint now, Channel& channel, const Credenti
 
 // Until `source` is validated its messages are discarded, and their counters stay unused.
 void ChannelServer::validate_path(TimePoint now, PeerIndex peer, const Address& source,
-                                  ByteView datagram, const OpenedPacket& packet) {
+                                  PacketType type, std::size_t datagram_size,
+                                  const OpenedPacket& packet) {
   Channel& channel = channels_[peer];
   // A replay, or a delayed packet from the previous address.
   if (packet.counter <= channel.replay_window.get_highest_counter()) return;
   if (channel.state != State::open) return send_stateless_reject(source, channel.id);
   const auto challenge =
       handshake_.make_path_challenge(channel.id, channel.migration_count, source);
-  if (!has_packet_type(datagram, PacketType::path_response)) {
-    if (datagram.size() < path_challenge_size) return;
+  if (type != PacketType::path_response) {
+    if (datagram_size < path_challenge_size) return;
     std::array<std::uint8_t, challenge_size + address_size> body{};
     std::copy_n(source.to_bytes().begin(), address_size, copy_bytes(challenge, body.data()));
     network_.send(source, make_prefix(PacketType::path_challenge, channel.id), body);

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "base/token_bucket.h"
 #include "transport/channel_authentication.h"
@@ -54,6 +55,13 @@ struct ChannelServerOptions {
 
 class ChannelServer {
  public:
+  // A PacketType::sealed packet with a message, which the client key of channel `id` has opened.
+  struct OpenedMessage {
+    PeerIndex peer = 0;  // The channel's index at that time.
+    ConnectionId id = 0;
+    channel_packet::OpenedPacket packet;
+  };
+
   // `config`, `network` and `listener` must outlive *this. `defer_datagram` takes the key exchanges
   // of a surge of new viewers.
   ChannelServer(const ServerConfig& config, ChannelServerOptions options, Network& network,
@@ -62,6 +70,9 @@ class ChannelServer {
   ChannelServer& operator=(const ChannelServer&) = delete;
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  // Equivalent to handle_datagram with the sealed packet. No effect if the channel has closed
+  // since.
+  void handle_opened(TimePoint now, const Address& source, const OpenedMessage& message);
   void send_message(PeerIndex peer, ByteView message);
   // Calls ChannelListener::handle_close.
   void close_channel(TimePoint now, PeerIndex peer);
@@ -86,6 +97,8 @@ class ChannelServer {
   void handle_resume(TimePoint now, Duration pause_duration);
 
   [[nodiscard]] const Peer& get_peer(PeerIndex peer) const { return channels_[peer].peer; }
+  [[nodiscard]] ConnectionId get_connection_id(PeerIndex peer) const { return channels_[peer].id; }
+  void prefetch_channel(PeerIndex peer) const { prefetch_object(channels_[peer]); }
   // The open channel of `address`.
   [[nodiscard]] std::optional<PeerIndex> find_peer(const Address& address) const {
     return indices_by_address_.find_index(address);
@@ -128,6 +141,8 @@ class ChannelServer {
   void refuse_old_protocol(TimePoint now, const Address& source, ByteView datagram);
   void handle_sealed(TimePoint now, const Address& source, ByteView datagram,
                      std::size_t header_size);
+  void handle_plaintext(TimePoint now, PeerIndex peer, const Address& source, PacketType type,
+                        std::size_t header_size, const channel_packet::OpenedPacket& packet);
   // Completes the key exchange of a connect packet whose connection id is unknown.
   [[nodiscard]] std::optional<PeerIndex> accept_handshake(TimePoint now, const Address& source,
                                                           ByteView datagram);
@@ -141,8 +156,8 @@ class ChannelServer {
   void discard_reassembly(PeerIndex peer);
   void open_channel(TimePoint now, PeerIndex peer, const Credential& credential);
   void renew_access(TimePoint now, Channel& channel, const Credential& credential);
-  void validate_path(TimePoint now, PeerIndex peer, const Address& source, ByteView datagram,
-                     const channel_packet::OpenedPacket& packet);
+  void validate_path(TimePoint now, PeerIndex peer, const Address& source, PacketType type,
+                     std::size_t datagram_size, const channel_packet::OpenedPacket& packet);
   // Closes any other channel of `address`: its client has restarted or moved.
   void bind_address(TimePoint now, PeerIndex peer, const Address& address);
   void deliver_message(TimePoint now, PeerIndex peer, ByteView message);

@@ -94,6 +94,17 @@ std::size_t read_send_thread_count(const config_file::ConfigTable& table,
                                       .value_or(default_count < 2 ? 0 : default_count));
 }
 
+// What an edge receives from origins and other servers has its own socket, and so never waits
+// behind the requests of its clients.
+bool is_client_packet(std::uint8_t first_byte) {
+  constexpr std::array server_types{PacketType::cookie,         PacketType::sealed_reply,
+                                    PacketType::reset,          PacketType::denial,
+                                    PacketType::path_challenge, PacketType::gossip,
+                                    PacketType::stream_report};
+  return first_byte < stripe_packet_prefix &&
+         std::ranges::count(server_types, static_cast<PacketType>(first_byte)) == 0;
+}
+
 // An overloaded server first sheds viewers' key exchanges, then hellos, which fog nodes send
 // too, and never the messages of open channels, such as heartbeats.
 Duration get_backlog_tolerance(ByteView datagram) {
@@ -253,7 +264,7 @@ EdgeFile read_edge_config(const config_file::ConfigTable& table,
   loop_options.send_thread_count =
       read_send_thread_count(table, static_cast<std::int64_t>(config.egress_cap.bits_per_second /
                                                               send_thread_rate.bits_per_second));
-  loop_options.has_input_thread = loop_options.send_thread_count > 0;
+  loop_options.is_client_packet = is_client_packet;
   if (loop_options.max_tcp_connection_count > 0) loop_options.tcp_mode = posix::TcpMode::listen;
   loop_options.create_stream_filter = websocket::create_filter_factory(
       read_tls_context(table, "websocket_tls", /*verifies_peer=*/false));

@@ -10,6 +10,7 @@
 #include "apps/admin/operator_credential.h"
 #include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
+#include "apps/server/browser_endpoints.h"
 #include "apps/server/codec_header_file.h"
 #include "apps/server/disclosure_file.h"
 #include "apps/server/fleet_records.h"
@@ -25,8 +26,6 @@
 #include "drivers/posix/text_file.h"
 #include "drivers/posix/worker_pool.h"
 #include "drivers/storage/file_storage.h"
-#include "drivers/webrtc/endpoint.h"
-#include "drivers/webrtc/gcm/gcm_sender.h"
 #include "roles/origin/chunker.h"
 #include "wire/catalog.h"
 
@@ -103,17 +102,8 @@ class ServerHost {
   [[nodiscard]] posix::EventLoop& get_loop() { return loop_; }
 
   // Returns the network for a role that serves browsers too.
-  [[nodiscard]] Network& accept_browsers(bool introduces_browsers) {
-    endpoint_ = webrtc::create_endpoint({.max_handshake_count = 2048,
-                                         .max_connection_count = 400'000,
-                                         .max_unserved_count = 65'536,
-                                         .introduces_browsers = introduces_browsers,
-                                         .create_gcm_sender = webrtc::create_gcm_sender,
-                                         .own_network = &loop_.get_filter_network()},
-                                        loop_.get_network());
-    loop_.set_input_filter(*endpoint_);
-    loop_.add_metric_source([this](MetricSink& sink) { endpoint_->collect_metrics(sink); });
-    return *endpoint_;
+  [[nodiscard]] Network& accept_browsers() {
+    return endpoints_.emplace(loop_, name_.role).get_network();
   }
 
   void run_role(Node& role, const ServerConfig& config, std::vector<Address> other_origins,
@@ -149,7 +139,7 @@ class ServerHost {
   posix::FileDescriptor directory_lock_;
   posix::EventLoop loop_;
   KeyWatcher key_watcher_;
-  std::unique_ptr<NodeProxy> endpoint_;
+  std::optional<BrowserEndpoints> endpoints_;
 };
 
 void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
@@ -320,7 +310,8 @@ void run_edge(EdgeFile file) {
   persist_stream_index(file.config, file.host.state_directory);
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
-  edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());
+  edge = edge::create_edge(file.config, host.accept_browsers(), posix::get_monotonic_time());
+  host.get_loop().set_input_decoder(*edge);
   admin::AdminTarget target =
       create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};
@@ -336,8 +327,8 @@ void run_scheduler(SchedulerFile file) {
   file.config.receipt_key = load_receipt_key(file.host.state_directory);
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
-  const std::unique_ptr<scheduler::Scheduler> scheduler = scheduler::create_scheduler(
-      file.config, host.accept_browsers(true), posix::get_monotonic_time());
+  const std::unique_ptr<scheduler::Scheduler> scheduler =
+      scheduler::create_scheduler(file.config, host.accept_browsers(), posix::get_monotonic_time());
   file.config.prefix_table.reset();  // A reload then frees it.
   const std::jthread watcher = watch_prefix_file(std::move(file.prefixes), *file.config.cluster,
                                                  host.get_loop(), *scheduler);

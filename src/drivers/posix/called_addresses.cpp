@@ -13,12 +13,25 @@ CalledAddresses::Key CalledAddresses::make_key(const Address& peer) {
           .tag = std::max(static_cast<std::uint32_t>(hash >> 32) & ~index_mask, index_mask + 1)};
 }
 
+std::uint32_t CalledAddresses::get_ip_index(const IpAddress& local_ip) {
+  const auto find_index = [&](std::uint32_t count) {
+    const std::span known_ips{local_ips_.data(), count};
+    return static_cast<std::uint32_t>(std::ranges::find(known_ips, local_ip) - known_ips.begin());
+  };
+  const std::uint32_t known_count = local_ip_count_;
+  if (const std::uint32_t index = find_index(known_count); index < known_count) return index;
+  const std::lock_guard lock{append_mutex_};
+  const std::uint32_t index = find_index(local_ip_count_);
+  if (index == local_ip_count_ && index < local_ips_.size()) {
+    local_ips_.at(index) = local_ip;
+    ++local_ip_count_;
+  }
+  return index;
+}
+
 void CalledAddresses::record_call(const Address& peer, const IpAddress& local_ip) {
-  const std::span known_ips{local_ips_.data(), local_ip_count_};
-  const auto ip_index =
-      static_cast<std::uint32_t>(std::ranges::find(known_ips, local_ip) - known_ips.begin());
+  const std::uint32_t ip_index = get_ip_index(local_ip);
   if (ip_index == local_ips_.size()) return forget_peer(peer);
-  if (ip_index == local_ip_count_) local_ips_.at(local_ip_count_++) = local_ip;
 
   const Key key = make_key(peer);
   const auto ways = std::span{entries_}.subspan(key.first_index, way_count);

@@ -1,6 +1,8 @@
 // The real clocks.
 #pragma once
 
+#include <ctime>
+
 #include "base/units.h"
 
 namespace fogrelay::posix {
@@ -12,5 +14,11 @@ namespace fogrelay::posix {
 [[nodiscard]] Duration get_wall_time();
 // The value for ServerConfig::wall_clock_offset.
 [[nodiscard]] Duration get_wall_clock_offset();
+
+// `duration` must not be negative.
+[[nodiscard]] inline timespec to_timespec(Duration duration) {
+  return {.tv_sec = static_cast<time_t>(duration / 1s),
+          .tv_nsec = static_cast<long>(duration % 1s / 1ns)};
+}
 
 }  // namespace fogrelay::posix

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <list>
 
 #include "base/address_scope.h"
@@ -14,7 +15,6 @@
 #include "base/pause_detector.h"
 #include "base/warning_log.h"
 #include "drivers/posix/called_addresses.h"
-#include "drivers/posix/input_thread.h"
 #include "drivers/posix/parallel_sender.h"
 #include "drivers/posix/send_error_monitor.h"
 #include "drivers/posix/task_queue.h"
@@ -38,6 +38,8 @@ constexpr Duration min_receive_duration = 2ms;
 constexpr Duration max_receive_duration = 200ms;
 // After a later wake-up, a node must see the present time before it acts on deferred datagrams.
 constexpr Duration max_deferral_lateness = 12ms;
+// While input shards deliver, the loop polls them at this interval, which saves their wake-ups.
+constexpr Duration shard_poll_interval = 500us;
 constexpr Duration first_replacement_delay = 10s;
 constexpr Duration max_replacement_delay = 40s;
 
@@ -51,11 +53,14 @@ class EventLoop::Implementation final : public Network {
         sends_in_background_(options.send_thread_count > 0 && !options.keeps_send_order) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
-    if (options.send_thread_count > 0)
-      parallel_sender_.emplace(*socket_, options.send_thread_count);
-    if (options.has_input_thread) {
-      input_thread_.emplace(*socket_, options.get_backlog_tolerance,
-                            [this] { task_queue_.wake_consumer(); });
+    const auto create_shard = [&](const UdpSocket& socket) -> InputShard& {
+      return shards_.emplace_back(socket, options.get_backlog_tolerance, [this] {
+        if (awaits_shards_ && awaits_shards_.exchange(false)) task_queue_.wake_consumer();
+      });
+    };
+    if (options.send_thread_count > 0) {
+      parallel_sender_.emplace(*socket_, options.send_thread_count,
+                               ShardingOptions{options.is_client_packet, create_shard});
     }
     descriptors_.push_back({.fd = socket_->get_descriptor(), .events = POLLIN});
     watch_descriptor(task_queue_.get_descriptor(), [this](TimePoint now) {
@@ -117,19 +122,24 @@ class EventLoop::Implementation final : public Network {
     if (alternate_socket_) sender_.queue_datagram(*alternate_socket_, destination, datagram, {});
   }
 
-  [[nodiscard]] Network& get_filter_network() {
-    return input_thread_ ? input_thread_->get_network() : *this;
+  [[nodiscard]] std::vector<Network*> list_filter_networks() {
+    std::vector<Network*> networks;
+    for (InputShard& shard : shards_) networks.push_back(&shard.get_network());
+    if (networks.empty()) networks.push_back(this);
+    return networks;
   }
-  void set_input_filter(NodeProxy& filter) { filter_ = &filter; }
+  void set_input_filters(std::vector<NodeProxy*> filters) { filters_ = std::move(filters); }
+  void set_input_decoder(InputDecoder& decoder) { decoder_ = &decoder; }
 
   void run_node(Node& node) {
-    if (input_thread_) {
-      if (filter_ == nullptr) throw std::logic_error("has_input_thread needs set_input_filter");
-      const std::jthread thread = input_thread_->start_thread(*filter_);
-      return drive_node(node);
+    if (shards_.empty()) {
+      if (!filters_.empty()) filters_.front()->set_role(node);
+      return drive_node(filters_.empty() ? node : *filters_.front());
     }
-    if (filter_ != nullptr) filter_->set_role(node);
-    drive_node(filter_ != nullptr ? *filter_ : node);
+    for (std::size_t index = 0; index < shards_.size(); ++index)
+      shards_[index].start_reading(*filters_.at(index), decoder_);
+    parallel_sender_->wake_threads();
+    drive_node(node);
   }
 
   void drive_node(Node& node) {
@@ -148,10 +158,10 @@ class EventLoop::Implementation final : public Network {
       advance_time(node);
       while (!is_stop_requested_) run_iteration(node);
     } catch (...) {
-      task_queue_.close_queue();
+      stop_input();
       throw;
     }
-    task_queue_.close_queue();
+    stop_input();
     advance_time(node);
     node.shut_down(now_);
     flush_datagrams();
@@ -177,14 +187,18 @@ class EventLoop::Implementation final : public Network {
 
   void collect_metrics(MetricSink& sink) const {
     // A source may read the input filter.
-    const auto lock = input_thread_ ? input_thread_->lock_filter() : std::unique_lock<std::mutex>{};
+    std::vector<std::unique_lock<std::mutex>> locks;
+    std::uint64_t shed_count = shedder_.get_shed_count();
+    for (const InputShard& shard : shards_) {
+      locks.push_back(shard.lock_filter());
+      shed_count += shard.get_shed_count();
+    }
     for (const auto& collect_source_metrics : metric_sources_) collect_source_metrics(sink);
     const UdpSendCounters counters = get_send_counters();
     sink.add_count("socket_received_datagrams_total", "Datagrams passed to the node.",
                    received_count_);
-    sink.add_count(
-        "socket_shed_datagrams_total", "Datagrams dropped unread in an overload.",
-        shedder_.get_shed_count() + (input_thread_ ? input_thread_->get_shed_count() : 0));
+    sink.add_count("socket_shed_datagrams_total", "Datagrams dropped unread in an overload.",
+                   shed_count);
     sink.add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     sink.add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
                    counters.buffer_count);
@@ -287,22 +301,40 @@ class EventLoop::Implementation final : public Network {
     }
   }
 
+  void stop_input() {
+    task_queue_.close_queue();
+    for (InputShard& shard : shards_) shard.stop_reading();
+  }
+
+  [[nodiscard]] bool has_shard_input() {
+    return std::ranges::any_of(shards_, &InputShard::has_input);
+  }
+
+  // When the loop must next look for the shards' input without a wake-up.
+  [[nodiscard]] TimePoint prepare_shard_wait() {
+    if (shards_.empty()) return infinite_future;
+    const bool is_polling = std::exchange(has_had_shard_input_, false);
+    awaits_shards_ = !is_polling;
+    if (has_shard_input()) return now_;
+    return is_polling ? now_ + shard_poll_interval : infinite_future;
+  }
+
   void run_iteration(Node& node) {
     flush_datagrams();
     TimePoint wake_time = std::min(node.get_next_timeout(), now_ + 1s);
     for (const PeriodicTask& periodic : periodic_tasks_) {
       wake_time = std::min(wake_time, periodic.due_time);
     }
-    wake_time = input_thread_ && input_thread_->has_input() ? now_ : std::max(wake_time, now_);
+    wake_time = std::max(std::min(wake_time, prepare_shard_wait()), now_);
     const bool defers_input = should_defer_input(node, now_);
-    descriptors_[0].fd = defers_input || input_thread_ ? -1 : socket_->get_descriptor();
+    descriptors_[0].fd = defers_input ? -1 : socket_->get_descriptor();
     const TimePoint sleep_time = get_monotonic_time();
     wait_for_events(std::max(wake_time - sleep_time, Duration{0}));
 
     advance_time(node);
     const Duration lateness = now_ - wake_time;
     if ((descriptors_[0].revents & POLLERR) != 0) socket_->discard_errors();
-    if (defers_input || input_thread_ || descriptors_[0].revents != 0 ||
+    if (defers_input || !shards_.empty() || descriptors_[0].revents != 0 ||
         lateness > min_receive_duration) {
       if (defers_input && lateness <= max_deferral_lateness) {
         deferral_ = {.arrival_time = sleep_time, .wall_clock_offset = get_wall_clock_offset()};
@@ -326,8 +358,7 @@ class EventLoop::Implementation final : public Network {
   }
 
   void wait_for_events(Duration duration) {
-    const timespec timeout{.tv_sec = static_cast<time_t>(duration / 1s),
-                           .tv_nsec = static_cast<long>(duration % 1s / 1ns)};
+    const timespec timeout = to_timespec(duration);
     if (ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr) >= 0) return;
     if (errno != EINTR) throw std::system_error(errno, std::generic_category(), "ppoll");
     for (pollfd& descriptor : descriptors_) descriptor.revents = 0;
@@ -346,21 +377,30 @@ class EventLoop::Implementation final : public Network {
     if (pause_detector_.advance_time(node, now_)) deferral_.reset();
   }
 
-  // Returns true if more may be queued.
-  [[nodiscard]] bool read_input(Node& node) {
-    if (!input_thread_) return receiver_.receive_datagrams(*socket_, handle_datagram_);
-    input_thread_->deliver_input(handle_datagram_, now_, node, *this);
-    return input_thread_->has_input();
+  // Both return true if more may be queued.
+  [[nodiscard]] bool deliver_shard_input(Node& node) {
+    for (InputShard& shard : shards_) {
+      has_had_shard_input_ |= shard.has_input();
+      received_count_ += shard.deliver_input(now_, {node, *this, handle_datagram_});
+    }
+    return has_shard_input();
+  }
+  [[nodiscard]] bool read_shard_sockets() {
+    return std::ranges::count(shards_, infinite_past,
+                              [](InputShard& shard) { return shard.read_socket().time; }) > 0;
   }
 
   void receive_datagrams(Node& node, TimePoint deadline, bool was_paused) {
-    // A pause of the process has stopped the input thread too.
-    for (bool must_read_socket = was_paused && input_thread_;;) {
-      must_read_socket = must_read_socket && input_thread_->read_socket();
-      if (!read_input(node) && !must_read_socket) break;
+    bool must_read_socket = shards_.empty() || was_paused || descriptors_[0].revents != 0;
+    // A pause of the process has stopped the shards' threads too.
+    for (bool must_read_shards = was_paused;;) {
+      must_read_socket =
+          must_read_socket && receiver_.receive_datagrams(*socket_, handle_datagram_);
+      must_read_shards = must_read_shards && read_shard_sockets();
+      if (!deliver_shard_input(node) && !must_read_socket && !must_read_shards) break;
       shedder_.record_read(now_, true);
       if (now_ >= deadline) return;
-      if (!input_thread_) flush_datagrams();  // The sending threads take full batches anyway.
+      if (shards_.empty()) flush_datagrams();  // The sending threads take full batches anyway.
       advance_time(node);
     }
     shedder_.record_read(now_, false);
@@ -386,11 +426,14 @@ class EventLoop::Implementation final : public Network {
   UdpSender sender_;
   std::size_t kernel_queue_size_ = 0;  // At flush_time_.
   SendErrorMonitor send_errors_;
-  std::optional<ParallelSender> parallel_sender_;
   UdpReceiver receiver_;
   TaskQueue task_queue_;
-  NodeProxy* filter_ = nullptr;
-  std::optional<InputThread> input_thread_;
+  std::vector<NodeProxy*> filters_;
+  InputDecoder* decoder_ = nullptr;
+  std::deque<InputShard> shards_;
+  std::atomic<bool> awaits_shards_ = false;  // Their next input must wake the loop.
+  bool has_had_shard_input_ = false;         // In this iteration.
+  std::optional<ParallelSender> parallel_sender_;
   DatagramHandler handle_datagram_;
   std::vector<pollfd> descriptors_;  // The UDP socket first.
   std::list<Watch> watches_;         // Lists, because a task may add an element.
@@ -418,8 +461,15 @@ EventLoop::~EventLoop() {
 Network& EventLoop::get_network() { return *implementation_; }
 const Address& EventLoop::get_local_address() const { return implementation_->get_local_address(); }
 Duration EventLoop::get_input_age() const { return implementation_->get_input_age(); }
-Network& EventLoop::get_filter_network() { return implementation_->get_filter_network(); }
-void EventLoop::set_input_filter(NodeProxy& filter) { implementation_->set_input_filter(filter); }
+std::vector<Network*> EventLoop::list_filter_networks() {
+  return implementation_->list_filter_networks();
+}
+void EventLoop::set_input_filters(std::vector<NodeProxy*> filters) {
+  implementation_->set_input_filters(std::move(filters));
+}
+void EventLoop::set_input_decoder(InputDecoder& decoder) {
+  implementation_->set_input_decoder(decoder);
+}
 void EventLoop::run_node(Node& node) { implementation_->run_node(node); }
 void EventLoop::request_stop() { implementation_->request_stop(); }
 void EventLoop::post(Task task) { implementation_->get_task_queue().post_task(std::move(task)); }

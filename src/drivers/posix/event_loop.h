@@ -15,10 +15,12 @@
 #include <optional>
 #include <stdexcept>
 
+#include "base/input_decoder.h"
 #include "base/node_proxy.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/input_shedder.h"
 #include "drivers/posix/silence_monitor.h"
+#include "drivers/posix/socket_group.h"
 #include "drivers/posix/stream_filter.h"
 #include "drivers/posix/udp_socket.h"
 
@@ -46,10 +48,10 @@ struct EventLoopOptions {
   std::size_t send_thread_count = 0;
   // Limits the threads to Network::send_in_parallel, so that datagrams are never reordered.
   bool keeps_send_order = false;
-  // A further thread reads the socket and runs the input filter; see InputThread. It halves the
-  // load of the node's thread with browsers, and delays input by up to 0.5 ms, so it is off unless
-  // the node sends gigabits. It needs set_input_filter. See journal/site-cores.md.
-  bool has_input_thread = false;
+  // With it and send_thread_count, those threads also read the packets of clients; see InputShard.
+  // That lets a node's input scale with its cores, and delays it by up to 2 ms. It needs
+  // set_input_filters. See journal/edge-threads.md.
+  ClientPacketTest is_client_packet;
   BacklogTolerance get_backlog_tolerance;  // Optional; see InputShedder.
   // Homes: moves to another free port while no UDP arrives, because the node's own retries keep a
   // stale NAT mapping alive. It needs port 0 in bind_address, and no further threads.
@@ -95,11 +97,14 @@ class EventLoop {
 
   // A datagram that the kernel refuses is lost, as on any Network.
   void send_with_hop_limit(const Address& destination, ByteView datagram, int hop_limit);
-  // The network for the input filter's own datagrams.
-  [[nodiscard]] Network& get_filter_network();
-  // UDP input passes through `filter` on its way to the node. Call it before run_node, which sets
-  // the filter's role. `filter` must outlive run_node.
-  void set_input_filter(NodeProxy& filter);
+  // One network for each input filter's own datagrams.
+  [[nodiscard]] std::vector<Network*> list_filter_networks();
+  // UDP input passes through a filter on its way to the node, except what is_client_packet excludes
+  // from the threads. `filters` corresponds to list_filter_networks. Call it before run_node, which
+  // sets their role. They must outlive run_node.
+  void set_input_filters(std::vector<NodeProxy*> filters);
+  // The threads pass the filters' output to `decoder`, which must outlive run_node.
+  void set_input_decoder(InputDecoder& decoder);
   // SIGINT and SIGTERM call request_stop(). For one loop per process.
   void stop_on_signals();
   void add_periodic_task(Duration interval, Task task);

@@ -1,5 +1,8 @@
 #include "drivers/posix/parallel_sender.h"
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::posix {
@@ -63,18 +66,52 @@ class ParallelSender::Batch {
   std::vector<BackgroundTask> tasks_;
 };
 
-ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count)
-    : local_network_(socket),
-      open_batch_(std::make_unique<Batch>()),
-      thread_counters_(thread_count) {
-  for (UdpSendCounters& counters : thread_counters_) {
-    threads_.emplace_back(
-        [this, &counters, network = std::make_unique<SocketNetwork>(socket)](
-            const std::stop_token& stop_token) { run_thread(stop_token, *network, counters); });
+struct ParallelSender::Worker {
+  explicit Worker(const UdpSocket& socket) : network(socket) {}
+
+  void wake_thread() const { eventfd_write(event.get_value(), 1); }
+  // Reads at least once if that is due, and for up to `max_duration` while a backlog remains.
+  void read_input(TimePoint now, Duration max_duration) {
+    const bool is_stopped = wake.time == infinite_future;
+    if (shard == nullptr || (now < wake.time && !wake.includes_input && !is_stopped)) return;
+    do {
+      wake = shard->read_socket();
+    } while (wake.time == infinite_past && get_monotonic_time() < now + max_duration);
   }
+
+  SocketNetwork network;
+  InputShard* shard = nullptr;
+  InputShard::WakeCondition wake;
+  FileDescriptor event{check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  UdpSendCounters counters;  // A copy, which ParallelSender::mutex_ guards.
+  std::thread thread;
+};
+
+ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count,
+                               const ShardingOptions& sharding)
+    : sockets_(open_socket_group(socket, thread_count, sharding.is_client_packet)),
+      local_network_(sockets_.back()),
+      open_batch_(std::make_unique<Batch>()) {
+  for (const UdpSocket& thread_socket : std::span{sockets_}.first(thread_count)) {
+    workers_.push_back(std::make_unique<Worker>(thread_socket));
+    if (sharding.is_client_packet) workers_.back()->shard = &sharding.create_shard(thread_socket);
+  }
+  for (const auto& worker : workers_)
+    worker->thread = std::thread{&ParallelSender::run_thread, this, std::ref(*worker)};
 }
 
-ParallelSender::~ParallelSender() = default;
+ParallelSender::~ParallelSender() {
+  {
+    const std::lock_guard lock{mutex_};
+    is_stopping_ = true;
+  }
+  wake_threads();
+  for (const auto& worker : workers_) worker->thread.join();
+}
+
+void ParallelSender::wake_threads() {
+  for (const auto& worker : workers_) worker->wake_thread();
+}
 
 void ParallelSender::queue_datagram(const Address& destination, ByteView header, ByteView payload) {
   // A batch ends between destinations if it can, which keeps each one's GSO buffer whole.
@@ -100,7 +137,7 @@ void ParallelSender::run_tasks(std::size_t task_count, const SendTask& task) {
   task_count_ = task_count;
   next_task_index_ = 0;
   lock.unlock();
-  if (task_count > max_local_task_count) has_work_.notify_all();
+  if (task_count > max_local_task_count) wake_threads();
   claim_tasks(local_network_);
   lock.lock();
   have_tasks_ended_.wait(lock, [this] { return claiming_thread_count_ == 0; });
@@ -127,7 +164,7 @@ SendProgress ParallelSender::get_progress() const {
 UdpSendCounters ParallelSender::get_counters() const {
   UdpSendCounters total = local_network_.get_counters();
   const std::scoped_lock lock{mutex_};
-  for (const UdpSendCounters& counters : thread_counters_) total.add_counters(counters);
+  for (const auto& worker : workers_) total.add_counters(worker->counters);
   return total;
 }
 
@@ -138,7 +175,7 @@ void ParallelSender::submit_batch() {
   queued_batches_.push_back(std::move(open_batch_));
   ++queued_count_;
   while (
-      queued_batches_.size() > max_batches_per_thread * thread_counters_.size() ||
+      queued_batches_.size() > max_batches_per_thread * workers_.size() ||
       (!queued_batches_.empty() && now - queued_batches_.front()->submit_time > max_queue_delay)) {
     open_batch_ = std::move(queued_batches_.front());
     queued_batches_.pop_front();
@@ -151,8 +188,10 @@ void ParallelSender::submit_batch() {
   if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
   open_batch_ = std::move(unused_batches_.back());
   unused_batches_.pop_back();
+  const Worker* idle_worker = idle_workers_.empty() ? nullptr : idle_workers_.back();
+  if (idle_worker != nullptr) idle_workers_.pop_back();
   lock.unlock();
-  has_work_.notify_one();
+  if (idle_worker != nullptr) idle_worker->wake_thread();
   open_batch_->clear_datagrams();
 }
 
@@ -171,29 +210,58 @@ void ParallelSender::claim_tasks(SocketNetwork& network) {
   }
 }
 
-void ParallelSender::run_thread(const std::stop_token& stop_token, SocketNetwork& network,
-                                UdpSendCounters& counters) {
-  std::unique_lock lock{mutex_};
-  while (has_work_.wait(lock, stop_token,
-                        [this] { return !queued_batches_.empty() || has_unclaimed_tasks(); })) {
-    if (queued_batches_.empty()) {
-      ++claiming_thread_count_;
-      lock.unlock();
-      claim_tasks(network);
-      lock.lock();
-      if (--claiming_thread_count_ == 0) have_tasks_ended_.notify_one();
-    } else {
-      std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
-      queued_batches_.pop_front();
-      --queued_count_;
-      lock.unlock();
-      batch->send_datagrams(network);
-      lock.lock();
-      sent_size_ += batch->wire_size;
-      unused_batches_.push_back(std::move(batch));
-    }
-    counters = network.get_counters();
+// Under overload, input gets as much time as sending, so that neither starves the other.
+void ParallelSender::run_thread(Worker& worker) {
+  for (bool must_continue = true; must_continue;) {
+    const TimePoint start_time = get_monotonic_time();
+    const bool has_worked = run_next_work(worker);
+    const TimePoint now = get_monotonic_time();
+    worker.read_input(now, now - start_time);
+    must_continue = has_worked || wait_for_work(worker);
   }
+}
+
+bool ParallelSender::run_next_work(Worker& worker) {
+  std::unique_lock lock{mutex_};
+  if (!has_work()) return false;
+  if (queued_batches_.empty()) {
+    ++claiming_thread_count_;
+    lock.unlock();
+    claim_tasks(worker.network);
+    lock.lock();
+    if (--claiming_thread_count_ == 0) have_tasks_ended_.notify_one();
+  } else {
+    std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    --queued_count_;
+    lock.unlock();
+    batch->send_datagrams(worker.network);
+    lock.lock();
+    sent_size_ += batch->wire_size;
+    unused_batches_.push_back(std::move(batch));
+  }
+  worker.counters = worker.network.get_counters();
+  return true;
+}
+
+bool ParallelSender::wait_for_work(Worker& worker) {
+  const Duration duration = std::clamp<Duration>(worker.wake.time - get_monotonic_time(), 0us, 1h);
+  std::unique_lock lock{mutex_};
+  if (has_work()) return true;
+  if (is_stopping_) return false;
+  if (duration == 0us) return true;
+  idle_workers_.push_back(&worker);
+  lock.unlock();
+  const int socket_descriptor = worker.network.get_socket().get_descriptor();
+  std::array descriptors{
+      pollfd{.fd = worker.event.get_value(), .events = POLLIN},
+      pollfd{.fd = worker.wake.includes_input ? socket_descriptor : -1, .events = POLLIN}};
+  const timespec timeout = to_timespec(duration);
+  ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+  if (eventfd_t count = 0; descriptors[0].revents != 0) eventfd_read(descriptors[0].fd, &count);
+  lock.lock();
+  std::erase(idle_workers_, &worker);
+  return true;
 }
 
 }  // namespace fogrelay::posix

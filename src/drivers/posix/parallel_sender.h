@@ -1,6 +1,7 @@
 // Spreads one socket's send calls over threads. They are most of an edge's CPU time, so one state
 // machine, with one ledger and one deadline order, can use several cores. See
-// journal/data-plane-speed.md and journal/origin-fan-out.md.
+// journal/data-plane-speed.md and journal/origin-fan-out.md. Between batches, each thread can read
+// one InputShard.
 #pragma once
 
 #include <atomic>
@@ -11,16 +12,25 @@
 #include <thread>
 #include <vector>
 
+#include "drivers/posix/input_shard.h"
+#include "drivers/posix/socket_group.h"
 #include "drivers/posix/socket_network.h"
 
 namespace fogrelay::posix {
+
+struct ShardingOptions {
+  ClientPacketTest is_client_packet;  // Without it, the threads only send.
+  // Called for each thread's socket. The result must outlive the ParallelSender.
+  std::function<InputShard&(const UdpSocket& socket)> create_shard;
+};
 
 // For one calling thread. Batches start in order, but run at the same time, so datagrams that are
 // queued within about a millisecond can be reordered, as they can on any network.
 class ParallelSender {
  public:
-  // `socket` must outlive *this. `thread_count` is at least 1.
-  ParallelSender(const UdpSocket& socket, std::size_t thread_count);
+  // `thread_count` is at least 1. Throws std::system_error.
+  ParallelSender(const UdpSocket& socket, std::size_t thread_count,
+                 const ShardingOptions& sharding = {});
   ~ParallelSender();  // Waits until the flushed datagrams are sent.
 
   // Copies the datagram. While the threads are more than a few milliseconds behind, the caller
@@ -32,18 +42,27 @@ class ParallelSender {
   // that it sends, so no payload moves between the cores' caches.
   void run_tasks(std::size_t task_count, const SendTask& task);
   void flush_datagrams();
+  // Makes each thread call InputShard::read_socket.
+  void wake_threads();
   [[nodiscard]] SendProgress get_progress() const;
   [[nodiscard]] UdpSendCounters get_counters() const;
 
  private:
   class Batch;
+  struct Worker;
+
   void submit_batch();
   void send_open_batch();
   [[nodiscard]] bool has_unclaimed_tasks() const { return next_task_index_ < task_count_; }
   void claim_tasks(SocketNetwork& network);
-  void run_thread(const std::stop_token& stop_token, SocketNetwork& network,
-                  UdpSendCounters& counters);
+  [[nodiscard]] bool has_work() const { return !queued_batches_.empty() || has_unclaimed_tasks(); }
+  void run_thread(Worker& worker);
+  // Sends one batch, or runs unclaimed tasks. Returns false if there is neither.
+  [[nodiscard]] bool run_next_work(Worker& worker);
+  // Returns false if the thread must end.
+  [[nodiscard]] bool wait_for_work(Worker& worker);
 
+  std::vector<UdpSocket> sockets_;
   SocketNetwork local_network_;
   std::uint64_t submitted_size_ = 0;  // In wire bytes, without the open batch.
   std::unique_ptr<Batch> open_batch_;
@@ -51,7 +70,8 @@ class ParallelSender {
 
   // The threads share the members from here on, which therefore start a cache line.
   alignas(64) mutable std::mutex mutex_;
-  std::condition_variable_any has_work_;
+  std::vector<Worker*> idle_workers_;  // The last has waited the shortest time.
+  bool is_stopping_ = false;
   std::deque<std::unique_ptr<Batch>> queued_batches_;
   std::atomic<std::size_t> queued_count_ = 0;  // Its size, for reading without the lock.
   std::atomic<std::uint64_t> sent_size_ = 0;
@@ -61,8 +81,7 @@ class ParallelSender {
   std::atomic<std::size_t> next_task_index_ = 0;
   std::size_t claiming_thread_count_ = 0;
   std::condition_variable have_tasks_ended_;
-  std::vector<UdpSendCounters> thread_counters_;
-  std::vector<std::jthread> threads_;
+  std::vector<std::unique_ptr<Worker>> workers_;
 };
 
 }  // namespace fogrelay::posix

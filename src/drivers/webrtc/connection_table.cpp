@@ -19,30 +19,19 @@ void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSes
                                                .receive_time = now,
                                                .unserved_position = unserved_peers_.insert(
                                                    unserved_peers_.end(), peer)});
-  StreamShard& shard = get_shard(peer);
-  const std::lock_guard lock{shard.mutex};
-  shard.streams.emplace(peer, stream);
+  streams_.set_value(peer, stream);
 }
 
 void ConnectionTable::remove_connection(Address peer) {
   const auto node = connections_.extract(peer);
   if (node.empty()) return;
   if (const auto position = node.mapped().unserved_position) unserved_peers_.erase(*position);
-  StreamShard& shard = get_shard(peer);
-  const std::lock_guard lock{shard.mutex};
-  shard.streams.erase(peer);
+  streams_.remove_key(peer);
 }
 
 BrowserConnection* ConnectionTable::find_connection(const Address& peer) {
   const auto entry = connections_.find(peer);
   return entry == connections_.end() ? nullptr : &entry->second;
-}
-
-std::shared_ptr<RtpStream> ConnectionTable::find_stream(const Address& peer) {
-  StreamShard& shard = get_shard(peer);
-  const std::lock_guard lock{shard.mutex};
-  const auto entry = shard.streams.find(peer);
-  return entry == shard.streams.end() ? nullptr : entry->second;
 }
 
 bool ConnectionTable::update_service(TimePoint now, BrowserConnection& connection) {

@@ -2,14 +2,13 @@
 // does not serve have a limit of their own, and cannot displace the others.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
 #include <unordered_map>
 
 #include "base/token_bucket.h"
 #include "drivers/webrtc/dtls_handshake.h"
-#include "drivers/webrtc/rtp_stream.h"
+#include "drivers/webrtc/endpoint_group.h"
 #include "drivers/webrtc/sctp_receiver.h"
 
 namespace fogrelay::webrtc {
@@ -32,9 +31,9 @@ class ConnectionTable {
   // Longer than the grace period, and the time after which a browser's consent expires.
   static constexpr Duration idle_timeout = 30s;
 
-  // Both limits are at least 1.
-  ConnectionTable(std::size_t max_count, std::size_t max_unserved_count)
-      : max_count_(max_count), max_unserved_count_(max_unserved_count) {}
+  // Both limits are at least 1. `streams` gets each connection's stream, and must outlive *this.
+  ConnectionTable(std::size_t max_count, std::size_t max_unserved_count, StreamTable& streams)
+      : max_count_(max_count), max_unserved_count_(max_unserved_count), streams_(streams) {}
 
   // Replaces any connection of `peer`. At a limit, it evicts the oldest unserved connection, or has
   // no effect if there is none.
@@ -42,8 +41,6 @@ class ConnectionTable {
                       std::unique_ptr<RtpSender> sender);
   void remove_connection(Address peer);
   [[nodiscard]] BrowserConnection* find_connection(const Address& peer);
-  // The only function that other threads may call. Returns nullptr without a connection.
-  [[nodiscard]] std::shared_ptr<RtpStream> find_stream(const Address& peer);
   // Applies RtpStream::mark_served. Returns connection.is_served().
   bool update_service(TimePoint now, BrowserConnection& connection);
   // Applies idle_timeout to the peers' packets, and to the node's service.
@@ -51,19 +48,9 @@ class ConnectionTable {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
-  // Sending threads look a stream up for each send call, and would contend for a single mutex.
-  struct StreamShard {
-    std::mutex mutex;
-    boost::unordered_flat_map<Address, std::shared_ptr<RtpStream>, std::hash<Address>> streams;
-  };
-
-  [[nodiscard]] StreamShard& get_shard(const Address& peer) {
-    return shards_[std::hash<Address>{}(peer) % shards_.size()];
-  }
-
   std::size_t max_count_;
   std::size_t max_unserved_count_;
-  std::array<StreamShard, 64> shards_;
+  StreamTable& streams_;
   std::unordered_map<Address, BrowserConnection> connections_;
   std::list<Address> unserved_peers_;  // The oldest first.
 };

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <deque>
 #include <utility>
 
 #include "base/byte_writer.h"
@@ -60,8 +61,8 @@ bool is_for_accepted_peer(ByteView datagram) {
 // The Network of one BackgroundTask.
 class BackgroundNetwork final : public Network {
  public:
-  BackgroundNetwork(ConnectionTable& connections, Network& network)
-      : connections_(connections), network_(network) {}
+  BackgroundNetwork(const StreamTable& streams, Network& network)
+      : streams_(streams), network_(network) {}
 
   [[nodiscard]] std::ptrdiff_t get_saved_size() const { return saved_size_; }
 
@@ -69,13 +70,13 @@ class BackgroundNetwork final : public Network {
     if (destination.transport != Transport::webrtc)
       return network_.send(destination, header, payload);
     if (std::exchange(destination_, destination) != destination) {
-      stream_ = connections_.find_stream({destination.ip, destination.port});
+      stream_ = streams_.find_value({destination.ip, destination.port}).value_or(nullptr);
     }
     if (stream_) saved_size_ += stream_->send_datagram(network_, header, payload);
   }
 
  private:
-  ConnectionTable& connections_;
+  const StreamTable& streams_;
   Network& network_;
   Address destination_;  // Of stream_.
   std::shared_ptr<RtpStream> stream_;
@@ -92,8 +93,9 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         create_gcm_sender_(options.create_gcm_sender),
         acceptor_(options.max_handshake_count, options.execute_task, create_gcm_sender_ != nullptr,
                   *this),
-        connections_(std::make_shared<ConnectionTable>(options.max_connection_count,
-                                                       options.max_unserved_count)) {}
+        group_(options.group ? options.group : std::make_shared<EndpointGroup>()),
+        connections_(options.max_connection_count, options.max_unserved_count, group_->streams),
+        acknowledgement_delay_(options.acknowledgement_delay) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     now_ = now;
@@ -113,27 +115,32 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   void handle_timeout(TimePoint now) override {
     now_ = now;
-    if (const std::size_t size = excess_size_->exchange(0); size > 0) {
+    if (const std::size_t size = group_->excess_size.exchange(0); size > 0) {
       NodeProxy::reserve_upload(now, size, TrafficClass::stream);
     }
     NodeProxy::handle_timeout(now);
     if (now >= acceptor_.get_next_timeout()) acceptor_.handle_timeout(now);
     while (const auto peer = setup_retries_.take_expired_peer(now)) repeat_setup(*peer);
+    for (; now >= get_acknowledgement_time(); acknowledgement_timers_.pop_front()) {
+      const Address& peer = acknowledgement_timers_.front().second;
+      if (BrowserConnection* connection = connections_.find_connection(peer))
+        send_sctp_packets(peer, *connection, connection->sctp.take_acknowledgement());
+    }
     // Every role has a timeout in each second, so the sweep needs no wake-up of its own.
     if (now < sweep_time_) return;
     sweep_time_ = now + sweep_interval;
     acceptor_.remove_expired(now);
-    connections_->remove_expired(now);
+    connections_.remove_expired(now);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({NodeProxy::get_next_timeout(), acceptor_.get_next_timeout(),
-                     setup_retries_.get_next_timeout()});
+                     setup_retries_.get_next_timeout(), get_acknowledgement_time()});
   }
 
   void collect_metrics(MetricSink& sink) const override {
     sink.add_count("webrtc_connections", "Open connections of browsers.",
-                   connections_->get_connection_count());
+                   connections_.get_connection_count());
     sink.add_count("webrtc_pending_handshakes", "DTLS handshakes in progress.",
                    acceptor_.get_handshake_count());
     sink.add_count("webrtc_handshakes_total", "DTLS handshakes completed.", handshake_count_);
@@ -148,7 +155,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   void send(const Address& destination, ByteView header, ByteView payload) override {
     if (destination.transport != Transport::webrtc)
       return network_.send(destination, header, payload);
-    const auto stream = connections_->find_stream({destination.ip, destination.port});
+    const auto stream =
+        group_->streams.find_value({destination.ip, destination.port}).value_or(nullptr);
     if (!stream) return;
     if (is_for_accepted_peer(header)) stream->mark_served();
     count_saving(stream->send_datagram(network_, header, payload));
@@ -161,22 +169,28 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   }
 
   void send_in_background(std::size_t wire_size, BackgroundTask task) override {
-    if (!has_had_connection_) return network_.send_in_background(wire_size, std::move(task));
-    network_.send_in_background(wire_size, [connections = connections_, excess_size = excess_size_,
-                                            task = std::move(task)](Network& network) {
-      BackgroundNetwork background_network{*connections, network};
-      task(background_network);
-      *excess_size += std::max<std::ptrdiff_t>(0, -background_network.get_saved_size());
-    });
+    if (!group_->has_had_connection) return network_.send_in_background(wire_size, std::move(task));
+    network_.send_in_background(
+        wire_size, [group = group_, task = std::move(task)](Network& network) {
+          BackgroundNetwork background_network{group->streams, network};
+          task(background_network);
+          group->excess_size += std::max<std::ptrdiff_t>(0, -background_network.get_saved_size());
+        });
   }
 
  private:
+  [[nodiscard]] TimePoint get_acknowledgement_time() const {
+    return acknowledgement_timers_.empty() ? infinite_future
+                                           : acknowledgement_timers_.front().first;
+  }
+
   // A race can exceed max_header_saving_credit slightly, but only by bytes that were saved.
   void count_saving(std::ptrdiff_t saved_size) {
     if (saved_size < 0) {
-      *excess_size_ += -saved_size;
-    } else if (const std::size_t credit = upload_credit_; credit < max_header_saving_credit) {
-      upload_credit_ += std::min<std::size_t>(saved_size, max_header_saving_credit - credit);
+      group_->excess_size += -saved_size;
+    } else if (const std::size_t credit = group_->upload_credit;
+               credit < max_header_saving_credit) {
+      group_->upload_credit += std::min<std::size_t>(saved_size, max_header_saving_credit - credit);
     }
   }
 
@@ -187,18 +201,18 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   void add_connection(TimePoint now, const Address& peer, DtlsSession session,
                       Duration rtt) override {
     ++handshake_count_;
-    has_had_connection_ = true;
+    group_->has_had_connection = true;
     const bool uses_gcm = session.srtp_profile == SrtpProfile::aes_gcm;
     gcm_handshake_count_ += uses_gcm ? 1 : 0;
     std::unique_ptr<RtpSender> sender =
         uses_gcm ? create_gcm_sender_(session.srtp_key)
                  : std::make_unique<SrtpSender>(derive_session_keys(session.srtp_key));
-    connections_->add_connection(now, peer, std::move(session), std::move(sender));
+    connections_.add_connection(now, peer, std::move(session), std::move(sender));
     setup_retries_.start_timer(now, peer, rtt);
   }
 
   void repeat_setup(const Address& peer) {
-    BrowserConnection* connection = connections_->find_connection(peer);
+    BrowserConnection* connection = connections_.find_connection(peer);
     if (connection == nullptr) return;
     send_sctp_packets(peer, *connection, connection->sctp.write_setup_packets(),
                       connection->last_flight);
@@ -219,7 +233,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         request->username.size() > max_username_size) {
       return;
     }
-    BrowserConnection* connection = connections_->find_connection(source);
+    BrowserConnection* connection = connections_.find_connection(source);
     if (connection != nullptr) connection->receive_time = now_;
     const UsernameSuffix suffix =
         introduces_browsers_ ? parse_username_suffix(request->username) : UsernameSuffix{};
@@ -264,7 +278,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
           !acceptor_.handle_record(now_, source, *record)) {
         return;
       }
-      BrowserConnection* connection = connections_->find_connection(source);
+      BrowserConnection* connection = connections_.find_connection(source);
       if (connection != nullptr && record->is_encrypted())
         handle_record(source, *connection, *record);
     }
@@ -275,13 +289,16 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     const std::optional<Bytes> plaintext = connection.cipher.open_record(record);
     if (!plaintext) return;
     connection.receive_time = now_;
-    if (record.type == RecordType::alert) return connections_->remove_connection(source);
+    if (record.type == RecordType::alert) return connections_.remove_connection(source);
     if (record.type != RecordType::application_data) {  // The browser repeats its Finished.
       return send_own_datagram(source, &connection, connection.last_flight);
     }
     connection.last_flight = Bytes{};
     const bool was_established = connection.sctp.is_established();
-    const SctpResult result = connection.sctp.handle_packet(*plaintext);
+    const SctpResult result =
+        connection.sctp.handle_packet(*plaintext, acknowledgement_delay_ > 0us);
+    if (result.starts_timer)
+      acknowledgement_timers_.emplace_back(now_ + acknowledgement_delay_, source);
     if (!connection.sctp.is_established()) {
       setup_retries_.restart_timer(now_, source);
     } else if (!was_established) {
@@ -310,13 +327,20 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   [[nodiscard]] bool reserve_own_upload(const Address& peer, BrowserConnection* connection,
                                         std::size_t datagram_size) {
     const std::size_t wire_size = datagram_size + peer.get_wire_overhead();
-    if (connection == nullptr || !connections_->update_service(now_, *connection) ||
+    if (connection == nullptr || !connections_.update_service(now_, *connection) ||
         !connection->reply_limit.try_consume_tokens(now_, 1)) {
       return NodeProxy::reserve_upload(now_, wire_size, TrafficClass::unauthenticated);
     }
-    const std::size_t credit = std::min(upload_credit_.load(), wire_size);
-    upload_credit_ -= credit;
-    return NodeProxy::reserve_upload(now_, wire_size - credit, TrafficClass::control);
+    return NodeProxy::reserve_upload(now_, wire_size - take_credit(wire_size),
+                                     TrafficClass::control);
+  }
+
+  [[nodiscard]] std::size_t take_credit(std::size_t max_size) {
+    std::size_t credit = group_->upload_credit;
+    while (credit > 0 && !group_->upload_credit.compare_exchange_weak(
+                             credit, credit - std::min(credit, max_size))) {
+    }
+    return std::min(credit, max_size);
   }
 
   Network& network_;
@@ -325,15 +349,12 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   decltype(EndpointOptions::create_gcm_sender) create_gcm_sender_;
   DtlsAcceptor acceptor_;
   SetupRetries setup_retries_;
-  std::shared_ptr<ConnectionTable> connections_;  // Background tasks may outlive *this.
+  std::shared_ptr<EndpointGroup> group_;  // Background tasks may outlive *this.
+  ConnectionTable connections_;
+  Duration acknowledgement_delay_;
+  std::deque<std::pair<TimePoint, Address>> acknowledgement_timers_;
   TimePoint now_;
   TimePoint sweep_time_;
-  // Bytes that the role has counted against its limit, and header compression has saved.
-  std::atomic<std::size_t> upload_credit_ = 0;
-  // Bytes that were sent beyond what the role has counted. Background tasks add to it.
-  std::shared_ptr<std::atomic<std::size_t>> excess_size_ =
-      std::make_shared<std::atomic<std::size_t>>();
-  std::atomic<bool> has_had_connection_ = false;
   std::uint64_t handshake_count_ = 0;
   std::uint64_t gcm_handshake_count_ = 0;
 };

@@ -12,6 +12,8 @@
 
 namespace fogrelay::webrtc {
 
+struct EndpointGroup;
+
 // The defaults suit a fog node. A handshake holds at most 5 KiB, and a connection 1 KiB.
 struct EndpointOptions {
   std::size_t max_handshake_count = 96;
@@ -25,8 +27,14 @@ struct EndpointOptions {
   // node leaves it unset, because its upload is the limit. See journal/dtls-handshake.md.
   std::unique_ptr<RtpSender> (*create_gcm_sender)(const SrtpMasterKey& key) = nullptr;
   // If set, the endpoint sends its own packets there. One thread may then call it as a Node while
-  // another calls it as a Network. See posix::EventLoop::get_filter_network.
+  // another calls it as a Network. See posix::EventLoop::list_filter_networks.
   Network* own_network = nullptr;
+  // Optional. Each endpoint of a group receives from other browsers, and can send to all of them.
+  std::shared_ptr<EndpointGroup> group;
+  // One SCTP acknowledgement covers a browser's messages of this long. That saves an edge a send
+  // call for most repair requests, and costs a wake-up, so it is off for a fog node, whose browsers
+  // rarely send twice in that time. See journal/edge-threads.md.
+  Duration acknowledgement_delay{};
 };
 
 // The result passes on everything that is not WebRTC. Its collect_metrics omits the role's metrics.

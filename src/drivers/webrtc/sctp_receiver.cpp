@@ -28,6 +28,8 @@ constexpr std::uint8_t forward_tsn_type = 192;
 constexpr std::uint8_t last_fragment_flag = 1;
 constexpr std::uint8_t first_fragment_flag = 2;
 constexpr std::uint32_t receive_window_size = 128 << 10;
+// After a retransmission timeout, the sender's window is one packet of about 1,200 bytes.
+constexpr std::uint32_t max_unacknowledged_size = 600;
 
 Bytes write_init_fields(bool has_state_cookie) {
   Bytes value;
@@ -55,7 +57,7 @@ std::array<std::uint8_t, 4> compute_sctp_checksum(ByteView packet) {
   return checksum;
 }
 
-SctpResult SctpReceiver::handle_packet(ByteView packet) {
+SctpResult SctpReceiver::handle_packet(ByteView packet, bool may_delay) {
   SctpResult result;
   bool needs_acknowledgement = false;
   for (std::size_t offset = packet_header_size; offset + chunk_header_size <= packet.size();) {
@@ -87,14 +89,26 @@ SctpResult SctpReceiver::handle_packet(ByteView packet) {
       result.replies = {write_packet(heartbeat_ack_type, value)};
     }
   }
-  if (needs_acknowledgement) {
-    is_established_ = true;
-    std::array<std::uint8_t, 12> value{};
-    write_big_endian(value.data(), acknowledged_number_);
-    write_big_endian(&value[4], receive_window_size);
-    result.replies.push_back(write_packet(sack_type, value));
+  if (!needs_acknowledgement) return result;
+  const bool is_first = unacknowledged_size_ == 0;
+  unacknowledged_size_ += static_cast<std::uint32_t>(packet.size());
+  // The association's first data is acknowledged at once (RFC 9260, section 5.1).
+  if (std::exchange(has_data_, true) && may_delay &&
+      unacknowledged_size_ <= max_unacknowledged_size) {
+    result.starts_timer = is_first;
+  } else {
+    result.replies.push_back(std::move(take_acknowledgement().front()));
   }
+  is_established_ = true;
   return result;
+}
+
+std::vector<Bytes> SctpReceiver::take_acknowledgement() {
+  if (std::exchange(unacknowledged_size_, 0) == 0) return {};
+  std::array<std::uint8_t, 12> value{};
+  write_big_endian(value.data(), acknowledged_number_);
+  write_big_endian(&value[4], receive_window_size);
+  return {write_packet(sack_type, value)};
 }
 
 std::vector<Bytes> SctpReceiver::write_setup_packets() const {

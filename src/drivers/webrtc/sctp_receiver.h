@@ -15,11 +15,16 @@ namespace fogrelay::webrtc {
 struct SctpResult {
   std::vector<Bytes> replies;   // Packets.
   std::vector<Bytes> messages;  // Each of 1 to max_datagram_size bytes.
+  bool starts_timer = false;    // The caller must call take_acknowledgement after its delay.
 };
 
 class SctpReceiver {
  public:
-  [[nodiscard]] SctpResult handle_packet(ByteView packet);
+  // With `may_delay`, data is not acknowledged at once, unless it nears the sender's smallest
+  // window.
+  [[nodiscard]] SctpResult handle_packet(ByteView packet, bool may_delay = false);
+  // Returns one packet, or none if all data has been acknowledged.
+  [[nodiscard]] std::vector<Bytes> take_acknowledgement();
   // The packets to repeat until is_established(): the answer to the browser's INIT, or else an own
   // INIT, whose answer has the same fields.
   [[nodiscard]] std::vector<Bytes> write_setup_packets() const;
@@ -35,10 +40,12 @@ class SctpReceiver {
 
   bool has_peer_init_ = false;
   bool is_established_ = false;
+  bool has_data_ = false;
   std::uint32_t ports_ = 5000U << 16 | 5000U;  // The source and destination of own packets.
   std::uint32_t peer_tag_ = 0;
   std::uint32_t acknowledged_number_ = 0;
-  std::uint32_t fragment_number_ = 0;  // Of the last chunk in partial_message_.
+  std::uint32_t fragment_number_ = 0;      // Of the last chunk in partial_message_.
+  std::uint32_t unacknowledged_size_ = 0;  // Of packets.
   std::uint16_t stream_id_ = 0;
   Bytes partial_message_;
 };

@@ -6,6 +6,7 @@
 #include "roles/edge/capacity/egress_monitor.h"
 #include "roles/edge/capacity/headroom_exchange.h"
 #include "roles/edge/egress/feed_service.h"
+#include "roles/edge/packet_opener.h"
 #include "roles/edge/players/player_service.h"
 #include "roles/edge/players/stream_reporter.h"
 #include "roles/edge/stream/chunk_sequencer.h"
@@ -65,6 +66,23 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         !streams_.handle_datagram(now, datagram)) {
       context_.server.handle_datagram(now, source, datagram);
     }
+  }
+
+  [[nodiscard]] DecodeResult decode_datagram(ByteView datagram, Bytes& output) const override {
+    return opener_.decode_datagram(datagram, output);
+  }
+
+  // A request costs more in cache misses than in instructions, so those of a batch overlap.
+  void handle_decoded(TimePoint now, std::span<const DecodedDatagram> datagrams) override {
+    advance_time(now);
+    for (const DecodedDatagram& datagram : datagrams) {
+      const PeerIndex peer = PacketOpener::read_message(datagram.bytes).peer;
+      context_.server.prefetch_channel(peer);
+      context_.queue.prefetch_peer(peer);
+      players_.prefetch_session(peer);
+    }
+    for (const auto& [source, bytes] : datagrams)
+      context_.server.handle_opened(now, source, PacketOpener::read_message(bytes));
   }
 
   void handle_timeout(TimePoint now) override {
@@ -196,7 +214,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
  private:
-  void handle_open(TimePoint /*now*/, PeerIndex /*peer*/) override {}
+  void handle_open(TimePoint /*now*/, PeerIndex peer) override {
+    opener_.add_channel(context_.server.get_connection_id(peer), peer,
+                        context_.server.get_peer(peer).keys.client_key);
+  }
 
   void handle_message(TimePoint now, PeerIndex peer, ByteView bytes) override {
     const PeerRole role = context_.server.get_peer(peer).role;
@@ -228,6 +249,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void handle_close(TimePoint /*now*/, PeerIndex peer) override {
+    opener_.remove_channel(context_.server.get_connection_id(peer));
     context_.queue.cancel_all(peer);
     feeds_.handle_close(peer);
     egress_.handle_close(peer);
@@ -493,6 +515,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
 
   EdgeContext context_;
   std::map<TrackId, EdgeTrack>& tracks_ = context_.tracks.get_tracks();
+  PacketOpener opener_;
   ClientIdentity identity_;
   ChunkSequencer sequencer_{context_.settings, *this};
   OriginFollower follower_;

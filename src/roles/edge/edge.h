@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/input_decoder.h"
 #include "base/node.h"
 #include "transport/datagram_deferrer.h"
 #include "wire/cluster.h"
@@ -49,7 +50,7 @@ struct TrackAudience {
 };
 
 // is_ready(): the edge is current with the origin, past its warm-up and not draining.
-class Edge : public Node {
+class Edge : public Node, public InputDecoder {
  public:
   virtual void set_joins_frozen(bool is_frozen) = 0;
   virtual void set_fog_loss_reserve(double fraction) = 0;

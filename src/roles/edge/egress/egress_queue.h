@@ -44,6 +44,9 @@ class EgressQueue {
   void add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, Delivery delivery);
   // Adds a part of a chunk's direct stripes for a slow line. They are never held back.
   void add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
+  void prefetch_peer(PeerIndex peer) const {
+    if (peer < peers_.size()) prefetch_object(peers_[peer]);
+  }
   void cancel_repair(PeerIndex peer, ChunkId chunk_id);
   void cancel_all(PeerIndex peer);
   // Cancels the queued direct stripes that are not in `mask`.

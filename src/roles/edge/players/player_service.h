@@ -27,6 +27,7 @@ class PlayerService {
         allocator_(context, sessions_) {}
 
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
+  void prefetch_session(PeerIndex peer) const { sessions_.prefetch_session(peer); }
   void handle_close(PeerIndex peer);
   // As PathProbeResponder::PaddingAllowance. Only admitted players have one.
   [[nodiscard]] bool try_use_padding_allowance(TimePoint now, const Address& source);

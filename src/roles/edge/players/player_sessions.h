@@ -144,6 +144,9 @@ class PlayerSessions {
   }
 
   [[nodiscard]] EdgeSession& get_session(PeerIndex peer);
+  void prefetch_session(PeerIndex peer) const {
+    if (peer < sessions_.size()) prefetch_object(sessions_[peer]);
+  }
   // One more than the highest index that has had a session.
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   // Applies authorize_viewer to the stream of `track`. Call it before a key, a stripe or a lease of

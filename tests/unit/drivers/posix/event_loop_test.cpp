@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 
+#include <deque>
 #include <thread>
 
 #include "base/input_deferral.h"
+#include "drivers/posix/input_shard.h"
 #include "drivers/posix/socket_address.h"
 #include "drivers/posix/tcp_transport.h"
 
@@ -262,16 +264,25 @@ struct AcknowledgingFilter final : NodeProxy {
   }
 };
 
-// The parameter is EventLoopOptions::has_input_thread.
-class InputFilterTest : public testing::TestWithParam<bool> {
- protected:
-  InputFilterTest() { loop.set_input_filter(filter); }
+constexpr std::uint8_t server_packet_type = 200;
 
-  EventLoop loop{{.has_input_thread = GetParam()}};
-  AcknowledgingFilter filter{loop.get_filter_network()};
+// The parameter is EventLoopOptions::send_thread_count.
+class InputFilterTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  InputFilterTest() {
+    std::vector<NodeProxy*> pointers;
+    for (Network* network : loop.list_filter_networks())
+      pointers.push_back(&filters.emplace_back(*network));
+    loop.set_input_filters(pointers);
+  }
+
+  EventLoop loop{{.send_thread_count = GetParam(), .is_client_packet = [](std::uint8_t type) {
+                    return type != server_packet_type;
+                  }}};
+  std::deque<AcknowledgingFilter> filters;
   ScriptedNode node;
 };
-INSTANTIATE_TEST_SUITE_P(Threads, InputFilterTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Threads, InputFilterTest, testing::Values(0, 1, 3));
 
 TEST_P(InputFilterTest, KeepsTheOrderAndSendsOnlyWhatTheNodeAllows) {
   const UdpSocket client{Address::from_ipv4(0x7f000001, 0)};
@@ -291,12 +302,12 @@ TEST_P(InputFilterTest, KeepsTheOrderAndSendsOnlyWhatTheNodeAllows) {
   loop.run_node(node);
   Bytes replies;
   UdpReceiver receiver;
-  while (replies.empty() || replies.back() != expected_replies.back()) {
+  while (replies.size() < expected_replies.size()) {
     receiver.receive_datagrams(
         client, [&](const Address&, ByteView reply) { replies.push_back(reply[0]); });
   }
   EXPECT_EQ(node.datagrams, expected_datagrams);
-  EXPECT_EQ(replies, expected_replies);
+  EXPECT_THAT(replies, testing::UnorderedElementsAreArray(expected_replies));
 }
 
 TEST_P(InputFilterTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause) {
@@ -315,6 +326,58 @@ TEST_P(InputFilterTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause)
 TEST_P(InputFilterTest, PropagatesAnExceptionOfTheFilter) {
   queue_datagrams(loop.get_local_address(), {{1}});
   EXPECT_THROW(loop.run_node(node), std::length_error);
+}
+
+// Takes each datagram that starts with a DecodeResult other than not_decoded.
+struct RecordingDecoder final : InputDecoder {
+  DecodeResult decode_datagram(ByteView datagram, Bytes& output) const override {
+    const auto result = static_cast<DecodeResult>(datagram[0]);
+    if (result != DecodeResult::not_decoded) output.push_back(datagram[1]);
+    ++call_count;
+    return result;
+  }
+  void handle_decoded(TimePoint /*now*/, std::span<const DecodedDatagram> datagrams) override {
+    for (const DecodedDatagram& datagram : datagrams) values.push_back(datagram.bytes[0]);
+  }
+
+  mutable std::atomic<int> call_count = 0;
+  Bytes values;
+};
+
+class InputShardTest : public InputFilterTest {};
+INSTANTIATE_TEST_SUITE_P(Threads, InputShardTest, testing::Values(3));
+
+TEST_P(InputShardTest, ServerPacketsBypassTheFilters) {
+  const Bytes datagram{server_packet_type, 1};
+  queue_datagrams(loop.get_local_address(), {datagram});
+  node.react_to_datagram = [&](const Address&, ByteView) { loop.request_stop(); };
+  loop.run_node(node);
+  EXPECT_THAT(node.datagrams, testing::ElementsAre(datagram));
+}
+
+TEST_P(InputShardTest, DropsOnlySheddableDatagramsWhileTheNodeIsBehind) {
+  RecordingDecoder decoder;
+  loop.set_input_decoder(decoder);
+  const UdpSocket client{Address::from_ipv4(0x7f000001, 0)};
+  UdpSender sender;
+  const auto send_value = [&](DecodeResult result, std::uint8_t value) {
+    const int call_count = decoder.call_count;
+    sender.queue_datagram(client, loop.get_local_address(),
+                          Bytes{1, static_cast<std::uint8_t>(result), value}, {});
+    sender.flush_datagrams();
+    while (decoder.call_count == call_count) std::this_thread::sleep_for(1ms);
+  };
+  loop.post([&](TimePoint /*now*/) {
+    send_value(DecodeResult::sheddable, 1);
+    std::this_thread::sleep_for(InputShard::max_queue_delay + 10ms);
+    send_value(DecodeResult::sheddable, 2);
+    send_value(DecodeResult::essential, 3);
+    send_value(DecodeResult::not_decoded, 4);
+  });
+  node.react_to_datagram = [&](const Address&, ByteView) { loop.request_stop(); };
+  loop.run_node(node);
+  EXPECT_EQ(decoder.values, (Bytes{1, 3}));
+  EXPECT_THAT(node.datagrams, testing::ElementsAre(Bytes{0, 4}));
 }
 
 TEST(TcpTransportTest, JoinsSplitFramesAndClosesOnAnInvalidSize) {

@@ -161,6 +161,35 @@ TEST_F(EndpointTest, PassesNativeDatagramsOnAndAuthenticBrowserMessagesOnce) {
                                           Pair(browser.address, Bytes{0x50, 2})));
 }
 
+TEST_F(EndpointTest, SendsToTheBrowsersOfAnotherEndpointOfItsGroup) {
+  const auto group = std::make_shared<EndpointGroup>();
+  start_endpoint({.execute_task = run_inline, .group = group});
+  Browser& browser = connect_browser();
+  browser.client.send_datagram(sealed_reply);
+  run_round_trips(browser);
+  create_endpoint({.group = group}, network)->send(browser.role_address, sealed_reply, {});
+  run_round_trips(browser);
+  EXPECT_THAT(browser.datagrams, ElementsAre(sealed_reply));
+}
+
+TEST_F(EndpointTest, DelaysAcknowledgementsExceptForTheFirstAndForMuchData) {
+  start_endpoint({.execute_task = run_inline, .acknowledgement_delay = 200ms});
+  Browser& browser = connect_browser();
+  const auto count_acknowledgements = [&](std::size_t message_count, std::size_t size) {
+    for (; message_count > 0; --message_count) browser.client.send_datagram(Bytes(size, 0x50));
+    deliver_uplink(browser);
+    return network.take_datagrams().size();
+  };
+  EXPECT_EQ(count_acknowledgements(1, 40), 1);
+  const TimePoint send_time = now;
+  EXPECT_EQ(count_acknowledgements(4, 40), 0);
+  EXPECT_EQ(role.datagrams.size(), 5);
+  EXPECT_EQ(endpoint->get_next_timeout(), send_time + 200ms);
+  now = send_time + 200ms;
+  EXPECT_EQ(count_acknowledgements(0, 0), 1);
+  EXPECT_EQ(count_acknowledgements(1, 700), 1);
+}
+
 TEST_F(EndpointTest, EncryptsTheDatagramsOfABackgroundTask) {
   Browser& browser = connect_browser();
   browser.client.send_datagram(sealed_reply);
