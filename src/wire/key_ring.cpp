@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "wire/rehearsal.h"
+
 namespace fogrelay::inline wire {
 namespace {
 
@@ -129,7 +131,10 @@ std::uint64_t KeyRing::compute_digest() const {
 }
 
 std::uint64_t KeyRing::derive_viewer_id(std::string_view subject) const {
-  return wire::derive_viewer_id(generations_.front().secret, subject);
+  const std::uint64_t id = wire::derive_viewer_id(generations_.front().secret, subject);
+  if (subject.starts_with(rehearsal_subject_prefix))
+    return rehearsal_viewer_marker << 32 | (id & UINT32_MAX);
+  return is_rehearsal_viewer(id) ? ~id : id;
 }
 
 std::optional<Lease> KeyRing::open_lease(ByteView bytes) const {

@@ -98,6 +98,12 @@ std::string format_prometheus_metrics(const ServerStatus& status) {
                                                          {"rendition", track.rendition_name}});
     add_samples(track.metrics, track_sample, families);
   }
+  for (const ViewerGroupStatus& group : status.viewer_groups) {
+    prometheus::ClientMetric group_sample = sample;
+    group_sample.label.insert(group_sample.label.end(),
+                              {{"stream", group.stream_name}, {"client", group.client_name}});
+    add_samples(group.metrics, group_sample, families);
+  }
   return prometheus::TextSerializer{}.Serialize(families);
 }
 
@@ -118,6 +124,11 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
   json["recent_controls"] = status.recent_controls;
   if (!status.site_ids.empty()) {
     json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
+  }
+  for (const ViewerGroupStatus& group : status.viewer_groups) {
+    json["viewers"].push_back({{"stream", group.stream_name},
+                               {"client", group.client_name},
+                               {"metrics", write_metrics(group.metrics)}});
   }
   json["controls"].erase("site_list");  // The metric edge_site_list_version stands for it.
   for (const TrackStatus& track : status.tracks) {
@@ -167,6 +178,11 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
           {make_printable(encoder.at("address").get<std::string>()), encoder.at("primary"),
            encoder.at("sending")});
     }
+  }
+  for (const nlohmann::json& group : json.value("viewers", nlohmann::json::array())) {
+    status.viewer_groups.push_back({make_printable(group.at("stream").get<std::string>()),
+                                    make_printable(group.at("client").get<std::string>()),
+                                    read_metrics(group.at("metrics"))});
   }
   for (const auto& [state, count] : json.value("boxes", decltype(status.box_counts){})) {
     status.box_counts[make_printable(state)] = count;

@@ -56,6 +56,14 @@ struct TrackStatus {
 };
 [[nodiscard]] nlohmann::json write_encoders(const std::vector<EncoderStatus>& encoders);
 
+// An edge's viewers of one stream and kind of client. Its metrics have the Prometheus labels stream
+// and client.
+struct ViewerGroupStatus {
+  std::string stream_name;
+  std::string client_name;
+  Metrics metrics;
+};
+
 // Stands for the revoked ids, which are too many for each status of 600 servers.
 struct RevocationSummary {
   std::size_t node_count = 0;
@@ -83,6 +91,7 @@ struct ServerStatus {
   std::set<std::string> recent_controls;
   std::uint32_t site_list_version = 0;
   std::set<std::uint32_t> site_ids;  // Of that list.
+  std::vector<ViewerGroupStatus> viewer_groups;
 
   [[nodiscard]] RevocationSummary summarize_revocations() const;
   // Keeps the 100 lowest node ids, and no id of an account.

@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "apps/admin/control_authentication.h"
-#include "apps/cli/commands.h"
+#include "apps/cli/signing_options.h"
 #include "apps/config/cluster_config.h"
 #include "apps/launcher/key_directory.h"
 #include "drivers/posix/clock.h"
@@ -15,19 +15,13 @@
 namespace fogrelay::cli {
 namespace {
 
-struct TokenOptions {
-  std::filesystem::path key_directory;
+struct TokenOptions : SigningOptions {
   std::filesystem::path output_path;
   std::uint64_t node_id = 0;
   std::string subject;
-  std::string issuer;
-  std::string audience;
   std::vector<std::string> stream_names;
   double valid_hours = 24;
   std::string operator_name;
-  std::filesystem::path private_key_path;
-  std::string key_id;
-  std::string claim;
 };
 
 void write_token(const TokenOptions& options, const std::string& token) {
@@ -36,23 +30,6 @@ void write_token(const TokenOptions& options, const std::string& token) {
   } else {
     posix::write_text_file(options.output_path, token + '\n', posix::FileAccess::owner_only);
   }
-}
-
-tokens::ViewerTokenPolicy make_token_policy(const TokenOptions& options) {
-  if (options.key_directory.empty() && options.private_key_path.empty()) {
-    throw CLI::RequiredError("--key-dir or --private-key-file");
-  }
-  const std::size_t separator_index = options.claim.find('=');
-  if (!options.claim.empty() && (separator_index == 0 || separator_index == std::string::npos)) {
-    throw CLI::ValidationError("--claim", "expected NAME=VALUE");
-  }
-  return {.keys = options.private_key_path.empty()
-                      ? launcher::read_viewer_token_policy(options.key_directory).keys
-                      : std::vector{posix::read_secret_file(options.private_key_path)},
-          .issuer = options.issuer,
-          .audience = options.audience,
-          .required_claim = options.claim.substr(0, separator_index),
-          .required_value = options.claim.substr(separator_index + 1)};
 }
 
 CLI::App* add_token_kind(CLI::App& parent, const std::string& name, const std::string& help,
@@ -118,17 +95,10 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
   });
 
   CLI::App* viewer = add_token_kind(*command, "viewer", "Sign a viewer token", *options);
-  viewer
-      ->add_option("--private-key-file", options->private_key_path,
-                   "Signs with this PEM key (RS256 or ES256), in place of the key of --key-dir")
-      ->type_name("FILE")
+  add_signing_options(*viewer, *options);
+  viewer->get_option("--private-key-file")
       ->excludes(viewer->get_option("--key-dir")->required(false));
-  viewer->add_option("--kid", options->key_id, "The id of that key in the JSON Web Key Set");
-  viewer->add_option("--claim", options->claim, "The claim that the servers require")
-      ->type_name("NAME=VALUE");
   viewer->add_option("--subject", options->subject, "The viewer's account")->required();
-  viewer->add_option("--issuer", options->issuer, "The claim \"iss\"");
-  viewer->add_option("--audience", options->audience, "The claim \"aud\"");
   viewer
       ->add_option("--stream", options->stream_names,
                    "The claim \"streams\": the only streams that the viewer may watch")
@@ -137,7 +107,9 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
       ->check(CLI::Range(0.001, 1e5))
       ->capture_default_str();
   viewer->callback([options] {
-    const tokens::ViewerTokenPolicy policy = make_token_policy(*options);
+    if (options->key_directory.empty() && options->private_key_path.empty())
+      throw CLI::RequiredError("--key-dir or --private-key-file");
+    const tokens::ViewerTokenPolicy policy = create_token_policy(*options);
     const Duration expiry = posix::get_wall_time() + from_seconds(options->valid_hours * 3600);
     write_token(*options, tokens::issue_viewer_token(policy, options->subject, expiry,
                                                      options->stream_names, options->key_id));

@@ -5,14 +5,13 @@
 #include <functional>
 #include <memory>
 
-#include "base/pause_detector.h"
 #include "base/random.h"
-#include "drivers/posix/udp_socket.h"
+#include "drivers/posix/socket_node.h"
 #include "drivers/webrtc/endpoint.h"
 
 namespace fogrelay::dashboard {
 
-class DemoHome final : private Network {
+class DemoHome final : private posix::SocketNode {
  public:
   using NodeFactory =
       std::function<std::unique_ptr<Node>(Network& network, const Address& local_address)>;
@@ -30,11 +29,8 @@ class DemoHome final : private Network {
  private:
   void send(const Address& destination, ByteView header, ByteView payload) override;
 
-  posix::UdpSender& sender_;
-  posix::UdpSocket socket_{Address::from_ipv4(0x7f000001, 0)};
   Random random_{generate_system_seed()};
   double loss_rate_ = 0;
-  PauseDetector pause_detector_;
   std::unique_ptr<NodeProxy> node_ = webrtc::create_endpoint({}, *this);
   std::unique_ptr<Node> role_;
 };

@@ -39,6 +39,7 @@ class MatchHistory {
                 const std::vector<admin::Problem>& problems);
   // web/operations/api.js describes it.
   [[nodiscard]] nlohmann::json create_document() const;
+  [[nodiscard]] const std::vector<Incident>& get_incidents() const { return incidents_; }
 
  private:
   bool add_sample(double time_s, const nlohmann::json& sample);

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "control/json_parser.h"
 #include "drivers/posix/text_file.h"
+#include "wire/rehearsal.h"
 
 namespace fogrelay::fleet {
 namespace {
@@ -24,6 +25,7 @@ std::string make_file_key(const std::string& day, const std::string& match) {
 }  // namespace
 
 std::string name_match(const Controls& controls, const std::string& stream_name) {
+  if (stream_name == rehearsal_match_name) return stream_name;
   const Duration* time = find_value(controls.match_start_times, stream_name);
   if (time == nullptr) return {};
   return fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{*time / 1s}));

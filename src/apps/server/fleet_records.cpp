@@ -10,6 +10,7 @@
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/pool_exchange.h"
+#include "wire/rehearsal.h"
 #include "wire/stream_access.h"
 
 namespace fogrelay::server {
@@ -119,6 +120,7 @@ void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventL
   if (ledger.get_receipt_count() == stored_receipt_count_) return;
   stored_receipt_count_ = ledger.get_receipt_count();
   std::map<std::uint32_t, std::string> names{match_names_.begin(), match_names_.end()};
+  names[rehearsal_match_tag] = rehearsal_match_name;
   std::map<std::string, fleet::DeliveryTotals> totals;
   for (const scheduler::NodeDelivery& delivery : ledger.take_deliveries())
     totals[names[delivery.match_tag]][{delivery.node_id, delivery.isp_name}] += delivery.byte_count;

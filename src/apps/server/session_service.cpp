@@ -5,23 +5,32 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/server/periodic_thread.h"
+#include "wire/rehearsal.h"
 
 namespace fogrelay::server {
+namespace {
+
+constexpr std::uintmax_t rehearsal_size_divisor = 20;
+
+}  // namespace
 
 SessionService::SessionService(const std::filesystem::path& state_directory,
                                sessions::StoreLimits limits, edge::EdgeConfig& config,
                                posix::EventLoop& loop)
     : store_(state_directory / "sessions", limits),
+      rehearsal_store_(state_directory / "rehearsal-sessions",
+                       {limits.retention, limits.max_total_size / rehearsal_size_divisor}),
       keys_(*config.keys),
       thread_(start_periodic_thread(1s, [this] { write_records(posix::get_wall_time()); })) {
   config.observe_player = [this](TimePoint, const edge::PlayerSample& sample) {
-    store_.record_sample(posix::get_wall_time(), sample);
+    get_store(sample.viewer_id).record_sample(posix::get_wall_time(), sample);
   };
   config.report_denial = [this, report_to_log = config.report_denial](
                              TimePoint now, const Address& source, const Denial& denial) {
     report_to_log(now, source, denial);
     if (denial.viewer_id)
-      store_.record_denial(posix::get_wall_time(), *denial.viewer_id, denial.cause);
+      get_store(*denial.viewer_id)
+          .record_denial(posix::get_wall_time(), *denial.viewer_id, denial.cause);
   };
   loop.add_metric_source([this](MetricSink& sink) {
     sink.add_count("edge_unrecorded_updates_total",
@@ -40,13 +49,19 @@ SessionService::~SessionService() {
 }
 
 nlohmann::json SessionService::answer_query(const nlohmann::json& query) {
-  return store_.find_records(keys_.derive_viewer_id(query.at("account").get<std::string>()),
-                             query.at("first_minute"), query.at("last_minute"));
+  const std::uint64_t viewer_id = keys_.derive_viewer_id(query.at("account").get<std::string>());
+  return get_store(viewer_id).find_records(viewer_id, query.at("first_minute"),
+                                           query.at("last_minute"));
+}
+
+sessions::SessionStore& SessionService::get_store(std::uint64_t viewer_id) {
+  return is_rehearsal_viewer(viewer_id) ? rehearsal_store_ : store_;
 }
 
 void SessionService::write_records(Duration wall_time) {
   try {
     store_.write_records(wall_time);
+    rehearsal_store_.write_records(wall_time);
     has_write_failed_ = false;
   } catch (const std::exception& error) {
     if (!has_write_failed_.exchange(true))

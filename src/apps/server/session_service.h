@@ -19,9 +19,11 @@ class SessionService {
   [[nodiscard]] nlohmann::json answer_query(const nlohmann::json& query);
 
  private:
+  [[nodiscard]] sessions::SessionStore& get_store(std::uint64_t viewer_id);
   void write_records(Duration wall_time);
 
   sessions::SessionStore store_;
+  sessions::SessionStore rehearsal_store_;  // So that a rehearsal displaces no real record.
   KeyRing keys_;
   std::atomic<bool> has_write_failed_ = false;
   std::jthread thread_;

@@ -65,10 +65,11 @@ Report ReportBuilder::build_report(const std::filesystem::path& trace_directory)
   }
   const Json json =
       create_report_json(description, record, catalogs, sessions, liveness, worst_windows);
+  const std::string summary = render_summary(json);
   return {.is_passed = record.invalid_reasons.empty() && record.violations.rules.empty(),
           .json = json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n',
-          .summary = render_summary(json),
-          .html = render_html(json)};
+          .summary = summary,
+          .html = render_html(json, summary)};
 }
 
 void write_report(const Report& report, const std::filesystem::path& path) {

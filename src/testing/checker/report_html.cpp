@@ -191,7 +191,8 @@ class PlotRenderer {
 std::string render_promises(const Json& report) {
   std::string html = "<table><tr><th>Promise<th>Violations";
   for (std::size_t index = 0; index < promise_names.size(); ++index) {
-    const Json& count = report["violations"][std::string{promise_names.at(index)}];
+    const Json count = report["violations"].value(std::string{promise_names.at(index)}, Json{});
+    if (count.is_null()) continue;
     html +=
         fmt::format(R"(<tr><td><b>{}</b>: {}<td class="{}">{})", promise_names.at(index),
                     promise_descriptions.at(index), count == 0 ? "kept" : "broken", count.dump());
@@ -223,20 +224,21 @@ Plot create_rendition_plot(const Json& rates_kbps) {
 
 }  // namespace
 
-std::string render_html(const Json& report) {
+std::string render_html(const Json& report, std::string_view summary) {
   std::string html = fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8">)"
-      R"(<meta name="viewport" content="width=device-width"><title>fogrelay bench: {0}</title>)"
-      "<style>{1}</style><h1>fogrelay bench: {0}</h1><pre>{2}</pre>{3}{4}",
-      escape_html(report["scenario"].get<std::string>()), style_sheet,
-      escape_html(render_summary(report)), render_promises(report), render_fault_list(report));
+      R"(<meta name="viewport" content="width=device-width"><title>fogrelay {5}: {0}</title>)"
+      "<style>{1}</style><h1>fogrelay {5}: {0}</h1><pre>{2}</pre>{3}{4}",
+      escape_html(report["scenario"].get<std::string>()), style_sheet, escape_html(summary),
+      render_promises(report), render_fault_list(report),
+      report["mode"] == "rehearsal" ? "rehearse" : "bench");
   std::vector<Plot> plots{
       {"Viewers",
        {{.key = "admitted", .label = "admitted", .stroke_width = 6.5},
         {"waiting", "waiting"},
         {.key = "playing", .label = "playing", .stroke_width = 4},
         {"carried", "carried (judged over the whole session)"}},
-       report["bound_viewers"],
+       report.value("bound_viewers", 0.0),
        "bound"},
       {"Chunks on time, %", {{.key = "on_time_fraction", .label = "on time", .scale = 100}}},
       {"Delay, ms (a red dot is infinite)", {{"p50_ms", "p50"}, {"p99_ms", "p99"}}},

@@ -16,7 +16,8 @@ using Json = nlohmann::ordered_json;
                                       const ChunkCatalogs& catalogs, const SessionResults& sessions,
                                       const LivenessResults& liveness,
                                       const WorstWindows& worst_windows);
+// These two also take the report of a rehearsal, which lacks some figures and promises.
 [[nodiscard]] std::string render_summary(const Json& report);
-[[nodiscard]] std::string render_html(const Json& report);
+[[nodiscard]] std::string render_html(const Json& report, std::string_view summary);
 
 }  // namespace fogrelay::checker

@@ -38,13 +38,20 @@ std::string render_summary(const Json& report) {
   const Json& join = report["join_ms"];
   const Json& rules = report["violation_details"];
   std::string verdict = rules.empty() ? "PASSED" : "FAILED";
+  if (report.contains("failure_reason"))
+    verdict = "FAILED: " + report["failure_reason"].get<std::string>();
   if (!report["valid"]) verdict = "INVALID: " + report["invalid_reason"].get<std::string>();
 
-  std::string text = fmt::format("{} ({}, seed {}): {}\n", report["scenario"].get<std::string>(),
-                                 report["mode"].get<std::string>(), report["seed"].dump(), verdict);
+  const auto format_optional = [&](const char* key, std::string_view prefix,
+                                   std::string_view unit = "") {
+    return report.contains(key) ? fmt::format("{}{}{}", prefix, report[key].dump(), unit) : "";
+  };
+  std::string text =
+      fmt::format("{} ({}{}): {}\n", report["scenario"].get<std::string>(),
+                  report["mode"].get<std::string>(), format_optional("seed", ", seed "), verdict);
   text +=
-      fmt::format("  viewers  {} carried of a bound of {}; {} offered, {} admitted, {} evicted\n",
-                  players["carried"].dump(), report["bound_viewers"].dump(),
+      fmt::format("  viewers  {} carried{}; {} offered, {} admitted, {} evicted\n",
+                  players["carried"].dump(), format_optional("bound_viewers", " of a bound of "),
                   players["offered"].dump(), players["admitted"].dump(), players["evicted"].dump());
   if (report["carried_by_rendition"].size() > 1) {
     text += fmt::format(
@@ -63,11 +70,12 @@ std::string render_summary(const Json& report) {
                       format_delay(join["answer_p99"]), format_delay(join["wait_p99"]),
                       format_delay(join["first_play_p99"]));
   text += fmt::format(
-      "  edge     busiest one peaked at {:.1f}% of its cap; all sent {:.1f}% of played bytes; "
-      "origin gap {}\n",
+      "  edge     busiest one peaked at {:.1f}% of its cap; all sent {:.1f}% of played bytes{}\n",
       get_percentage(report["edge"]["peak_utilization"]),
-      get_percentage(report["edge"]["egress_share"]), format_delay(report["origin_gap_ms"]));
-  return text + format_rules(rules) + format_rules(report["liveness"]["violation_details"]);
+      get_percentage(report["edge"]["egress_share"]),
+      format_optional("origin_gap_ms", "; origin gap ", " ms"));
+  return text + format_rules(rules) +
+         format_rules(report.value("/liveness/violation_details"_json_pointer, Json::array()));
 }
 
 }  // namespace fogrelay::checker

@@ -1,0 +1,1 @@
+add_fogrelay_library(rehearsal fogrelay_dashboard fogrelay_harness)

@@ -1,0 +1,62 @@
+// What a group of viewers has experienced. Totals add up over groups, edges and periods.
+#pragma once
+
+#include <array>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+
+namespace fogrelay::sessions {
+
+enum class ClientKind : std::uint8_t { native, browser, rehearsal };
+inline constexpr std::array<std::string_view, 3> client_names{"native", "browser", "rehearsal"};
+
+struct ViewerGroup {
+  std::string stream_name;
+  ClientKind client{};
+  std::string isp_name;  // Empty if it is unknown.
+
+  [[nodiscard]] std::string_view get_client_name() const {
+    return client_names.at(static_cast<std::size_t>(client));
+  }
+  auto operator<=>(const ViewerGroup&) const = default;
+};
+
+struct DurationHistogram {
+  // By the upper bound of the bucket in milliseconds: at most 16 ms or an eighth above its values.
+  std::map<std::uint32_t, std::int64_t> counts;
+
+  void add_duration(Duration duration, std::int64_t count = 1);
+  // nullopt if it is empty.
+  [[nodiscard]] std::optional<std::uint32_t> get_quantile_ms(double fraction) const;
+  bool operator==(const DurationHistogram&) const = default;
+};
+
+// The times are sums over the viewers.
+struct ViewerTotals {
+  std::int64_t playing_ms = 0;
+  std::int64_t fog_ms = 0;  // The part of playing_ms in proportion to the stripes from fog nodes.
+  std::int64_t starved_ms = 0;
+  std::int64_t waiting_ms = 0;
+  std::int64_t cdn_ms = 0;     // The part of waiting_ms with an overflow URL.
+  std::int64_t bit_count = 0;  // playing_ms times the mean rate of the rendition.
+  std::int64_t start_count = 0;
+  std::int64_t skipping_count = 0;  // Players that have reported their first skip to this edge.
+  std::int64_t played_count = 0;
+  std::int64_t skipped_count = 0;
+  DurationHistogram delays;  // Each played chunk counts with the worst delay of its report.
+  DurationHistogram waits;   // From a player's first request to its admission.
+
+  // Adds `factor` times `other`.
+  void add_totals(const ViewerTotals& other, std::int64_t factor = 1);
+  bool operator==(const ViewerTotals&) const = default;
+};
+
+// The JSON form omits zeros. from_json throws nlohmann::json::exception or std::invalid_argument.
+void to_json(nlohmann::json& json, const ViewerTotals& totals);
+void from_json(const nlohmann::json& json, ViewerTotals& totals);
+
+}  // namespace fogrelay::sessions
