@@ -13,7 +13,9 @@ include(webassembly.cmake)
 
 find_program(ESBUILD_EXECUTABLE esbuild REQUIRED)
 set(bundle ${CMAKE_COMMAND} -E env NODE_PATH=${npm_directory}/node_modules
-           ${ESBUILD_EXECUTABLE} --bundle --format=esm --log-level=warning --entry-names=[name])
+           ${ESBUILD_EXECUTABLE} --bundle --target=chrome69 --log-level=warning --entry-names=[name])
+# A module worker needs Chromium 80.
+set(bundle_worker ${bundle} --format=iife package/src/worker.js)
 file(GLOB web_sources CONFIGURE_DEPENDS watch/* player/* package/*.* package/src/*)
 set(hls_directory ${npm_directory}/node_modules/hls.js)
 
@@ -21,9 +23,10 @@ set(site_names index.html watch.js watch.css worker.js hls.js)
 list(TRANSFORM site_names PREPEND ${site_directory}/ OUTPUT_VARIABLE site_paths)
 add_custom_command(
   OUTPUT ${site_paths}
-  COMMAND ${bundle} --minify --outdir=${site_directory} --loader:.html=copy
+  COMMAND ${bundle} --format=esm --minify --outdir=${site_directory} --loader:.html=copy
           --alias:hls.js=./hls.js --external:./hls.js watch/index.html watch/watch.js watch/watch.css
-          package/src/worker.js ${hls_directory}/dist/hls.mjs
+          ${hls_directory}/dist/hls.mjs
+  COMMAND ${bundle_worker} --minify --outdir=${site_directory}
   DEPENDS ${web_sources} ${hls_directory}/dist/hls.min.js
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
   VERBATIM)
@@ -45,12 +48,13 @@ set(package_path ${PROJECT_BINARY_DIR}/fogrelay-player-${PROJECT_VERSION}.tgz)
 configure_file(package/package.json.in ${package_directory}/package.json @ONLY)
 add_custom_command(
   OUTPUT ${package_path}
-  COMMAND ${bundle} --outdir=${package_directory} --external:hls.js package/src/index.js
-          package/src/worker.js
+  COMMAND ${bundle} --format=esm --outdir=${package_directory} --external:hls.js package/src/index.js
+  COMMAND ${bundle_worker} --outdir=${package_directory}
   COMMAND ${CMAKE_COMMAND} -E copy package/index.d.ts package/README.md ../LICENSE
           ${site_directory}/player.wasm ${package_directory}
   COMMAND ${CMAKE_COMMAND} -E cat ${debian_sources}/libsodium/LICENSE ${debian_sources}/libisal/LICENSE
           ${debian_sources}/mbedtls/LICENSE ${npm_directory}/node_modules/@svta/cml-608/LICENSE
+          ${npm_directory}/node_modules/core-js/LICENSE
           > ${package_directory}/LICENSE.third-party
   COMMAND ${NPM_EXECUTABLE} pack ${package_directory} --pack-destination ${PROJECT_BINARY_DIR}
           --offline --loglevel=error

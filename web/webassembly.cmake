@@ -40,12 +40,13 @@ file(GLOB module_sources CONFIGURE_DEPENDS ${runtime_directory}/*.cpp
 list(APPEND player_sources ${module_sources} ${source_directory}/media/playback/frame_source.cpp
      ${source_directory}/media/playback/viewer_messages.cpp)
 
-set(wasm_flags --target=wasm32-wasi -msimd128 -mbulk-memory -mnontrapping-fptoint -DNDEBUG
+# Chromium 69 and Node.js 8 have only the first version of WebAssembly.
+set(wasm_flags --target=wasm32-wasi -mcpu=mvp -DNDEBUG
     -I${runtime_directory} -isystem${debian_sources}/mbedtls/include
     "-DMBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
 set(wasm_c_flags -O2 -w -D_WASI_EMULATED_SIGNAL -DCONFIGURED -DNATIVE_LITTLE_ENDIAN -I${sodium}/include/sodium
     -I${debian_sources}/libisal/include)
-set(wasm_cxx_flags -std=c++20 -Os -fwasm-exceptions -Wno-c++11-narrowing -I${source_directory}
+set(wasm_cxx_flags -std=c++20 -Os -fignore-exceptions -Wno-c++11-narrowing -I${source_directory}
     "-DFMT_STATIC_THOUSANDS_SEPARATOR=','"
     -DJSON_NO_IO -DJSON_HAS_FILESYSTEM=0 -DJSON_HAS_EXPERIMENTAL_FILESYSTEM=0)
 set(prelude ${runtime_directory}/prelude.h)

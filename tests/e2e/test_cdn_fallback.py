@@ -76,6 +76,31 @@ def test_new_page_plays_from_the_second_cdn_without_any_edge(site, browser):
 
 
 @only_chromium
+@pytest.mark.parametrize(
+    ("module_bytes", "cause"),
+    [(b"\0asm\2\0\0\0", "WebAssembly"), (None, "HTTP status 404")],
+    ids=["invalid", "absent"],
+)
+def test_page_that_cannot_start_says_why_and_plays_from_the_cdn(site, browser, module_bytes, cause):
+    module_path = site.directory / "player.wasm"
+    original_bytes = module_path.read_bytes()
+    module_path.write_bytes(module_bytes) if module_bytes else module_path.unlink()
+    site.open_page(browser, "?stream=main")
+    wait_until(lambda: cause in call_player(browser, "getState().detail"), cause)
+    assert call_player(browser, "getState().name") == ("failed" if module_bytes else "connecting")
+
+    configure_cdns(site, "failing.m3u8?{stream}", "live.m3u8?{stream}")
+    site.failing_names.add("failing.m3u8")
+    site.open_page(browser, "?stream=main&second_load")
+    wait_for_width(browser, 256)
+    wait_for_state(browser, "overflow")
+    assert cause in call_player(browser, "getState().detail")
+    if not module_bytes:
+        module_path.write_bytes(original_bytes)
+        wait_for_state(browser, "playing")
+
+
+@only_chromium
 def test_native_page_plays_a_limited_rendition_from_the_second_cdn(start_cluster, browser):
     cluster = start_cluster(*LADDER)
     send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))

@@ -17,7 +17,7 @@ export type StateName =
   | "connecting"
   /** For admission. */
   | "waiting"
-  /** Waits for admission or reaches no edge, and meanwhile plays from the operator's CDN. */
+  /** Waits for admission, reaches no edge or cannot run, and meanwhile plays from the operator's CDN. */
   | "overflow"
   | "playing"
   /** By the viewer, or by the browser: its autoplay policy, or a hidden tab without sound. */

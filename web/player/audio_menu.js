@@ -1,6 +1,7 @@
 // The choice of the audio track.
 
-const languageNames = new Intl.DisplayNames(["en"], { type: "language" });
+// Before Chromium 81, the menu shows the codes.
+const languageNames = Intl.DisplayNames && new Intl.DisplayNames(["en"], { type: "language" });
 
 /**
  * @param {string} language An ISO 639-2 code, or empty.
@@ -10,7 +11,7 @@ const languageNames = new Intl.DisplayNames(["en"], { type: "language" });
 function formatTrackName(language, index, languages) {
   if (!/^[a-z]{3}$/i.test(language) || language === "und") return `track ${index + 1}`;
   const isUnique = languages.indexOf(language) === languages.lastIndexOf(language);
-  return languageNames.of(language) + (isUnique ? "" : ` (track ${index + 1})`);
+  return (languageNames?.of(language) ?? language) + (isUnique ? "" : ` (track ${index + 1})`);
 }
 
 export class AudioMenu {

@@ -55,7 +55,7 @@ export function showMessage(status, playback) {
 export function updateMessageLayer() {
   const message = getElement("message");
   message.popover = document.fullscreenElement ? "manual" : null;
-  if (message.popover) message.showPopover();
+  if (message.popover) message.showPopover?.();
 }
 
 /** @type {Status[]} */

@@ -26,7 +26,7 @@ const viewerId = takeViewerId();
  * It is stored only between two pages, because a duplicated tab copies the storage.
  */
 function takeViewerId() {
-  let id = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+  let id = String(new BigUint64Array(crypto.getRandomValues(new Uint8Array(8)).buffer)[0]);
   try {
     id = sessionStorage.getItem(VIEWER_ID_KEY) ?? id;
     sessionStorage.removeItem(VIEWER_ID_KEY);

@@ -12,16 +12,11 @@ namespace {
 Bytes input_buffer;
 std::unique_ptr<PageSession> session;
 
-// Returns the time of the next timeout. An exception ends the session.
+// Returns the time of the next timeout.
 double run_operation(double now_ms, const auto& operation) {
-  try {
-    const TimePoint now{from_seconds(now_ms / 1000)};
-    if (session) session->advance_time(now);
-    operation(now);
-  } catch (const std::exception& error) {
-    session.reset();
-    post_message({{"type", "error"}, {"message", error.what()}});
-  }
+  const TimePoint now{from_seconds(now_ms / 1000)};
+  if (session) session->advance_time(now);
+  operation(now);
   return session ? to_milliseconds(session->get_next_timeout().time_since_epoch()) : HUGE_VAL;
 }
 

@@ -183,14 +183,13 @@ std::vector<Address> PageSession::resolve_host(const std::string& host_port) {
 // Keys reach a running player only in signed messages. So do site lists, but only from a listed
 // site.
 void PageSession::update_addresses(std::string_view description_text) {
-  try {
-    auto [cluster, addresses] = wasm::parse_cluster_description(description_text);
-    addresses.merge(description_->addresses);
-    description_->addresses = std::move(addresses);
-    player_->set_sites(cluster);
-  } catch (const std::invalid_argument& error) {
-    log_warning(fmt::format("{}; the previous addresses stay in use", error.what()));
+  auto update = wasm::parse_site_description(description_text);
+  if (!update) {
+    return log_warning(fmt::format("{}; the previous addresses stay in use", update.error()));
   }
+  update->addresses.merge(description_->addresses);
+  description_->addresses = std::move(update->addresses);
+  player_->set_sites(update->cluster);
 }
 
 void PageSession::post_status() {

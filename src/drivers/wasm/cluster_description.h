@@ -3,6 +3,7 @@
 
 #include <map>
 #include <span>
+#include <tl/expected.hpp>
 
 #include "wire/cluster.h"
 
@@ -22,5 +23,9 @@ struct ClusterDescription {
 [[nodiscard]] std::string format_cluster_description(const ClusterDescription& description);
 // Ignores the members and settings that a later version may add. Throws std::invalid_argument.
 [[nodiscard]] ClusterDescription parse_cluster_description(std::string_view text);
+// Reads all but the settings, and returns an error instead of throwing, which would end the
+// WebAssembly module.
+[[nodiscard]] tl::expected<ClusterDescription, std::string> parse_site_description(
+    std::string_view text);
 
 }  // namespace fogrelay::wasm

@@ -1,8 +1,10 @@
 // The package's entry point. ../index.d.ts documents it.
+import "./polyfills.js";
 import { Cta608Parser } from "@svta/cml-608";
 import { AddressRefresh } from "./address_refresh.js";
 import { CaptionTracks } from "../../player/caption_tracks.js";
 import { combineLimits } from "../../player/cdn_source.js";
+import { CdnStandby } from "./cdn_standby.js";
 import { describeAudioSupport, MediaSourceClass } from "./media_buffer.js";
 import { MediaElement } from "./media_element.js";
 import { PeerConnections } from "./peer_connections.js";
@@ -40,11 +42,13 @@ function checkMaxBitrate(value) {
 export class FogrelayPlayer extends EventTarget {
   #state = states.CONNECTING_STATE;
   #lifetime = new AbortController();
+  #moduleLifetime = new AbortController(); // After a failure, playback can continue from the CDN.
   #retryTrigger = new EventTarget();
   #media;
   #tokens;
   #addresses;
   #captions;
+  #standby;
   #counters;
   #streamName;
   #ceiling = new RenditionCeiling();
@@ -79,6 +83,11 @@ export class FogrelayPlayer extends EventTarget {
     this.#addresses = new AddressRefresh(clusterUrl);
     this.#captions = new CaptionTracks(video, Cta608Parser);
     this.#media = new MediaElement(video, this.#captions, () => this.#postMessage({ type: "restartMedia" }));
+    this.#standby = new CdnStandby(this.#media, stream, {
+      fetchDescription: () => this.#addresses.fetchDescription(),
+      getSelection: () => this.#getSelection(0),
+      setState: (state) => (state.name === "failed" ? this.#stopPlayer(state) : this.#setState(state)),
+    });
     this.#counters = new PlaybackCounters(video, this.#lifetime.signal);
     addEventListener("pagehide", (event) => this.#handlePageHide(event), this.#lifetime);
     addEventListener("pageshow", () => this.#handlePageShow(edgeOnly), this.#lifetime);
@@ -105,7 +114,7 @@ export class FogrelayPlayer extends EventTarget {
   }
 
   getStreams() {
-    return structuredClone(this.#streams);
+    return this.#streams.map(({ name, renditions }) => ({ name, renditions: renditions.map((item) => ({ ...item })) }));
   }
 
   getRenditions() {
@@ -149,18 +158,19 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {boolean} isEdgeOnly */
   async #startPlayer(isEdgeOnly) {
-    if (!MediaSourceClass) throw new Error("this browser has no Media Source Extensions");
+    const missingFeature = Object.entries({
+      "Media Source Extensions": MediaSourceClass,
+      WebAssembly: globalThis.WebAssembly,
+      "Web Workers": globalThis.Worker,
+    }).find(([, feature]) => !feature)?.[0];
+    if (missingFeature) return this.#stopModule(states.createUnsupportedEngineState(`It has no ${missingFeature}`));
+    const { signal } = this.#moduleLifetime;
     /** @type {<T>(load: () => Promise<T>, text: string, createState?: StateFactory) => Promise<T>} */
     const loadResource = (load, text, createState = states.createLoadingState) =>
-      retryOperation(
-        load,
-        (cause) => this.#setState(createState(`${text} (${cause})`)),
-        this.#lifetime.signal,
-        this.#retryTrigger,
-      );
-    const [worker, module, cluster, token] = await Promise.all([
+      retryOperation(load, (cause) => this.#reportLoadFailure(createState(`${text} (${cause})`)), signal, this.#retryTrigger);
+    const [worker, moduleBytes, cluster, token] = await Promise.all([
       loadResource(startWorker, "Cannot load the player").then((worker) => this.#attachWorker(worker)),
-      loadResource(fetchModule, "Cannot load the player").then(WebAssembly.compile),
+      loadResource(fetchModule, "Cannot load the player"),
       loadResource(() => this.#addresses.fetchDescription(), "Cannot load the cluster description"),
       loadResource(
         () => this.#tokens.requestToken(),
@@ -168,8 +178,9 @@ export class FogrelayPlayer extends EventTarget {
         states.createSignInState,
       ),
     ]);
-    if (this.#lifetime.signal.aborted) return;
-    worker.postMessage(module);
+    if (signal.aborted) return;
+    this.#standby.stopUpdates();
+    worker.postMessage(moduleBytes, [moduleBytes]);
     this.#hasStarted = true;
     this.#postMessage({
       type: "start",
@@ -185,7 +196,7 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {Worker} worker */
   #attachWorker(worker) {
-    if (this.#lifetime.signal.aborted) worker.terminate();
+    if (this.#moduleLifetime.signal.aborted) worker.terminate();
     worker.onerror = (event) => this.#reportError(event.message);
     worker.onmessage = ({ data }) => data.forEach(this.#handleMessage, this);
     this.#peers = new PeerConnections(worker);
@@ -194,7 +205,7 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {ModuleMessage} message */
   #handleMessage(message) {
-    if (this.#lifetime.signal.aborted || this.#isInPageCache) return;
+    if (this.#moduleLifetime.signal.aborted || this.#isInPageCache) return;
     switch (message.type) {
       case "openPeer":
         return this.#peers?.openConnection(message);
@@ -239,11 +250,7 @@ export class FogrelayPlayer extends EventTarget {
     } else if (status.interruption && status.overflowUrls !== null) {
       this.#media.setOverflowUrls(status.overflowUrls);
     }
-    this.#media.checkProgress({
-      audioIndex: this.#audioIndex,
-      maxBitrateKbps: combineLimits(this.#ceiling.maxBitrateKbps, status.cdnMaxBitrateKbps),
-      bitratesKbps: this.#getAllRenditions().map(({ bitrateKbps }) => bitrateKbps),
-    });
+    this.#media.checkProgress(this.#getSelection(status.cdnMaxBitrateKbps));
     this.#tokens.renewToken(status.metrics.player_access_denied === 1).then((token) => {
       if (token) this.#postMessage({ type: "setToken", token });
     });
@@ -263,6 +270,15 @@ export class FogrelayPlayer extends EventTarget {
     this.#setState(
       this.#avoidUndecodableRendition(states.deriveState(status, this.#media, this.#streamName, this.#state)),
     );
+  }
+
+  /** @param {number} cdnMaxBitrateKbps */
+  #getSelection(cdnMaxBitrateKbps) {
+    return {
+      audioIndex: this.#audioIndex,
+      maxBitrateKbps: combineLimits(this.#ceiling.maxBitrateKbps, cdnMaxBitrateKbps),
+      bitratesKbps: this.#getAllRenditions().map(({ bitrateKbps }) => bitrateKbps),
+    };
   }
 
   /**
@@ -344,18 +360,39 @@ export class FogrelayPlayer extends EventTarget {
     this.#emitEvent("statechange", this.getState());
   }
 
+  /** @param {api.PlayerState} state */
+  #reportLoadFailure(state) {
+    if (this.#moduleLifetime.signal.aborted) return;
+    if (state.name === "denied") this.#setState(state);
+    else this.#standby.startPlayback(state);
+  }
+
   /** @param {unknown} error */
   #reportError(error) {
-    this.#stopPlayer(states.createFailureState(describeError(error)));
+    this.#stopModule(states.createFailureState(describeError(error)));
+  }
+
+  /** @param {api.PlayerState} state It applies unless a CDN has the stream. */
+  #stopModule(state) {
+    if (this.#moduleLifetime.signal.aborted) return;
+    this.#releaseModule();
+    this.#standby.startPlayback(state);
+  }
+
+  #releaseModule() {
+    this.#moduleLifetime.abort();
+    this.#postMessage({ type: "stop" });
+    this.#hasStarted = false;
+    setTimeout(() => this.#closeWorker(), CLOSE_DELAY_MS);
   }
 
   /** @param {api.PlayerState} state */
   #stopPlayer(state) {
     if (this.#lifetime.signal.aborted) return;
     this.#lifetime.abort();
-    this.#postMessage({ type: "stop" });
+    this.#releaseModule();
+    this.#standby.stopUpdates();
     this.#media.destroy();
-    setTimeout(() => this.#closeWorker(), CLOSE_DELAY_MS);
     this.#setState(state);
   }
 }

@@ -19,12 +19,15 @@ export class PlayerModule {
   #exports;
   #timer = 0;
   #timeoutTime = Infinity;
+  #hasTrapped = false;
+  #handleMessage;
 
   /**
    * @param {WebAssembly.Module} module
    * @param {(message: ModuleMessage) => void} handleMessage Must not call this object.
    */
   constructor(module, handleMessage) {
+    this.#handleMessage = handleMessage;
     const decoder = new TextDecoder();
     /** @type {(json: number, jsonSize: number, bytes: number, size: number) => void} */
     const postMessage = (json, jsonSize, bytes, size) => {
@@ -52,7 +55,7 @@ export class PlayerModule {
   /** @param {PageMessage} message */
   handlePageMessage(message) {
     this.#writeInput(new TextEncoder().encode(JSON.stringify(message)));
-    this.#scheduleTimeout(this.#exports.handlePageMessage(performance.now()));
+    this.#callHandler(this.#exports.handlePageMessage);
   }
 
   /**
@@ -61,7 +64,18 @@ export class PlayerModule {
    */
   handleNetworkMessage(id, bytes, rtpTimestamp = 0) {
     this.#writeInput(new Uint8Array(bytes));
-    this.#scheduleTimeout(this.#exports.handleNetworkMessage(performance.now(), id, rtpTimestamp));
+    this.#callHandler(this.#exports.handleNetworkMessage, id, rtpTimestamp);
+  }
+
+  /** @param {Exports["handleNetworkMessage"]} handler */
+  #callHandler(handler, id = 0, rtpTimestamp = 0) {
+    if (this.#hasTrapped) return;
+    try {
+      this.#scheduleTimeout(handler(performance.now(), id, rtpTimestamp));
+    } catch (error) {
+      this.#hasTrapped = true; // A C++ exception has already posted its own message.
+      this.#handleMessage({ type: "error", message: String(error) });
+    }
   }
 
   /** @param {number} time */
@@ -71,13 +85,14 @@ export class PlayerModule {
     clearTimeout(this.#timer);
     const handleTimeout = () => {
       this.#timeoutTime = Infinity;
-      this.#scheduleTimeout(this.#exports.handleTimeout(performance.now()));
+      this.#callHandler(this.#exports.handleTimeout);
     };
     this.#timer = setTimeout(handleTimeout, Math.max(0, Math.ceil(time - performance.now())));
   }
 
   /** @param {Uint8Array} bytes */
   #writeInput(bytes) {
+    if (this.#hasTrapped) return;
     this.#viewMemory(this.#exports.allocateInput(bytes.length), bytes.length).set(bytes);
   }
 

@@ -58,16 +58,22 @@ export const createFailureState = (detail) =>
     detail,
   );
 
+/** @type {(detail: string) => PlayerState} */
+export const createUnsupportedEngineState = (detail) =>
+  createState("failed", `This browser or device is too old for the player. ${BROWSER_ADVICE}`, detail);
+
+/** @type {(detail: string) => PlayerState} */
+export const createStandbyState = (detail) =>
+  createState("overflow", "This video is a few seconds behind, because the live player does not run here.", detail);
+
 /**
  * Returns a state if the site's Content Security Policy has blocked the player.
  * @param {SecurityPolicyViolationEvent} event
  */
 export function explainPolicyViolation({ blockedURI, disposition, effectiveDirective }) {
-  const blocksMedia = effectiveDirective === "media-src" && blockedURI.startsWith("blob");
-  if (disposition !== "enforce" || !(blocksMedia || blockedURI === "wasm-eval")) return undefined;
-  const source = blocksMedia ? "media-src blob:" : "script-src 'wasm-unsafe-eval'";
+  if (disposition !== "enforce" || effectiveDirective !== "media-src" || !blockedURI.startsWith("blob")) return undefined;
   const message = `This site's security policy blocks the video. ${PROVIDER_ADVICE}`;
-  return createState("failed", message, `The Content Security Policy lacks ${source}`);
+  return createState("failed", message, "The Content Security Policy lacks media-src blob:");
 }
 
 /**

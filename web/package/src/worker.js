@@ -1,4 +1,5 @@
 // The worker, which browsers do not throttle in a hidden tab. No datagram passes through the page.
+import "./polyfills.js";
 import { PlayerModule } from "./module.js";
 import { createWebSocket, probeHost } from "./websocket_opening.js";
 import { MAX_BUFFERED_SIZE, relayWebSockets, setRelayPort } from "./websocket_relay.js";
@@ -20,7 +21,7 @@ function postToPage(message) {
   queueMicrotask(() => {
     const messages = outgoingMessages.splice(0);
     const transfer = messages.flatMap((item) => (item.type === "segment" ? item.bytes.buffer : []));
-    postMessage(messages, { transfer });
+    /** @type {Worker["postMessage"]} */ (postMessage)(messages, transfer);
   });
 }
 
@@ -83,7 +84,8 @@ async function readRtpPackets({ readable, options }) {
 }
 
 addEventListener("message", ({ data }) => {
-  if (data instanceof WebAssembly.Module) player = new PlayerModule(data, handleModuleMessage);
+  // Chromium 69 cannot pass a compiled module to a worker.
+  if (data instanceof ArrayBuffer) player = new PlayerModule(new WebAssembly.Module(data), handleModuleMessage);
   else if (data instanceof MessagePort) setRelayPort(data);
   else if (!data.channel) player.handlePageMessage(data);
   else if (sockets.has(data.id)) addSocket(data.id, data.channel);

@@ -20,8 +20,8 @@ export async function fetchModule() {
 function startWebSocketRelay(worker, handleCompletion) {
   try {
     const relay = packageUrl
-      ? new SharedWorker(new URL("worker.js", packageUrl), { type: "module" })
-      : new SharedWorker(new URL("./worker.js", import.meta.url), { type: "module" });
+      ? new SharedWorker(new URL("worker.js", packageUrl))
+      : new SharedWorker(new URL("./worker.js", import.meta.url));
     relay.port.onmessage = () => {
       worker.postMessage(relay.port, [relay.port]);
       handleCompletion();
@@ -41,8 +41,8 @@ function startWebSocketRelay(worker, handleCompletion) {
 export function startWorker() {
   // Bundlers recognize only the literal form of the second expression.
   const worker = packageUrl
-    ? new Worker(new URL("worker.js", packageUrl), { type: "module" })
-    : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    ? new Worker(new URL("worker.js", packageUrl))
+    : new Worker(new URL("./worker.js", import.meta.url));
   return new Promise((resolve, reject) => {
     worker.onmessage = () => {
       const isFirefox = "mozPaintedFrames" in HTMLVideoElement.prototype;

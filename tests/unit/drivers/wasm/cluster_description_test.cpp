@@ -79,5 +79,23 @@ TEST(ClusterDescriptionTest, NamesTheCauseOfAnError) {
   }
 }
 
+TEST(ClusterDescriptionTest, ReturnsAnErrorInsteadOfThrowingForAnyValueOfAnyMember) {
+  using Json = nlohmann::json;
+  const Json original = Json::parse(format_cluster_description(create_description()));
+  EXPECT_TRUE(parse_site_description(original.dump()));
+  for (const char* path :
+       {"", "/origin_public_key", "/site_list_version", "/sites", "/sites/0", "/sites/0/id",
+        "/sites/0/edge", "/sites/0/edge/0", "/addresses", "/addresses/edge.example.com:7000"}) {
+    for (const Json& value : {Json(), Json(-1.5), Json("text"), Json::array({1})}) {
+      Json document = original;
+      document[Json::json_pointer(path)] = value;
+      EXPECT_FALSE(parse_site_description(document.dump())) << path << " = " << value;
+    }
+  }
+  EXPECT_THAT(parse_site_description("<html>").error(), testing::EndsWith("it is not JSON"));
+  const std::string nested_arrays = std::string(100'000, '[') + std::string(100'000, ']');
+  EXPECT_FALSE(parse_site_description(R"({"sites": )" + nested_arrays + "}"));
+}
+
 }  // namespace
 }  // namespace fogrelay::wasm

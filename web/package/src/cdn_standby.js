@@ -1,0 +1,81 @@
+// Plays the public CDN playlist of the cluster description while the WebAssembly module does not run.
+import { createStandbyState } from "./player_state.js";
+
+/** @import {PlayerState} from "../index.js" */
+/** @import {MediaElement} from "./media_element.js" */
+/** @import {Selection} from "./overflow_playback.js" */
+
+/**
+ * @typedef {object} StandbyHost
+ * @property {() => Promise<string>} fetchDescription
+ * @property {() => Selection} getSelection
+ * @property {(state: PlayerState) => void} setState The state "failed" is final.
+ */
+
+const UPDATE_INTERVAL_MS = 250;
+const PLACEHOLDER = "{stream}";
+
+/**
+ * Follows the rules of create_cdn_fallback in src/media/playback/cdn_fallback.h.
+ * @param {string} description The text of cluster.json.
+ * @param {string} streamName
+ */
+export function listPlaylistUrls(description, streamName) {
+  /** @type {Record<string, string | undefined>} */
+  const settings = JSON.parse(description).settings;
+  return [settings.cdn_playlist_url ?? "", settings.backup_cdn_playlist_url ?? ""]
+    .filter((url) => /^https?:\/\//.test(url) && (!streamName || url.includes(PLACEHOLDER)))
+    .map((url) => url.replace(streamName ? PLACEHOLDER : /\{stream\}\/?/, encodeURIComponent(streamName)));
+}
+
+export class CdnStandby {
+  #media;
+  #streamName;
+  #host;
+  /** @type {PlayerState | undefined} Why the module does not run. */
+  #cause;
+  #timer = 0;
+
+  /**
+   * @param {MediaElement} media
+   * @param {string} streamName
+   * @param {StandbyHost} host
+   */
+  constructor(media, streamName, host) {
+    this.#media = media;
+    this.#streamName = streamName;
+    this.#host = host;
+  }
+
+  /** @param {PlayerState} cause It becomes the player's state unless the CDN plays. */
+  async startPlayback(cause) {
+    this.#cause = cause;
+    if (this.#timer) return;
+    if (cause.name !== "failed") this.#host.setState(cause);
+    const urls = await this.#host
+      .fetchDescription()
+      .then((description) => listPlaylistUrls(description, this.#streamName))
+      .catch(() => []);
+    if (this.#timer || this.#cause !== cause) return;
+    if (urls.length === 0) return this.#host.setState(cause);
+    this.#timer = window.setInterval(() => this.#updatePlayback(urls), UPDATE_INTERVAL_MS);
+  }
+
+  /** The CDN's video continues until the module's first segment. */
+  stopUpdates() {
+    clearInterval(this.#timer);
+    this.#timer = 0;
+    this.#cause = undefined;
+  }
+
+  /** @param {string[]} urls */
+  #updatePlayback(urls) {
+    if (!this.#cause) return;
+    const { name, message, detail } = this.#cause;
+    this.#media.setOverflowUrls(urls);
+    this.#media.checkProgress(this.#host.getSelection());
+    if (this.#media.isPaused) this.#host.setState({ name: "paused", message: "", detail });
+    else if (this.#media.isAdvancing) this.#host.setState(createStandbyState(detail));
+    else this.#host.setState({ name: name === "failed" ? "interrupted" : name, message, detail });
+  }
+}
