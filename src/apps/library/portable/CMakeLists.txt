@@ -15,26 +15,21 @@ option(BUILD_SHARED_LIBS "Build a shared library instead of a static one" ON)
 include(../sources.cmake)
 include(${repository}/packaging/cross/dependencies.cmake)
 fetch_source_packages(libisal mbedtls)
-link_host_headers(boost fmt nlohmann protozero simde tl)
+link_host_headers(boost fmt nlohmann protozero tl)
 file(CREATE_LINK ${DEPENDENCY_DIRECTORY}/libisal/include ${include_directory}/isa-l SYMBOLIC)
 include_directories(SYSTEM ${DEPENDENCY_DIRECTORY}/mbedtls/include)
 include_directories(${source_directory} ${runtime_directory})
 add_compile_definitions("MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
 
 add_library(dependencies OBJECT ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
+            ${runtime_directory}/erasure_kernel.cpp
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aes.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aesni.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/platform_util.c)
 target_include_directories(dependencies PRIVATE ${DEPENDENCY_DIRECTORY}/libisal/include)
 target_compile_options(dependencies PRIVATE -O2 -w)
-add_library(erasure_kernel OBJECT ${runtime_directory}/erasure_kernel.cpp)
-file(CONFIGURE OUTPUT simd/wasm_simd128.h
-     CONTENT "#define SIMDE_ENABLE_NATIVE_ALIASES\n#include <simde/wasm/simd128.h>\n")
-target_include_directories(erasure_kernel PRIVATE ${PROJECT_BINARY_DIR}/simd)
-target_compile_options(erasure_kernel PRIVATE -O2 -include algorithm)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   target_compile_definitions(dependencies PRIVATE MBEDTLS_HAVE_ASM MBEDTLS_AESNI_C)
-  target_compile_options(erasure_kernel PRIVATE -mssse3)
 endif()
 
 find_sources(player_sources base/*.cpp wire/*.cpp transport/*.cpp policy/*.cpp roles/player/*.cpp
@@ -57,7 +52,7 @@ set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -include${run
 target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO
                            "FMT_STATIC_THOUSANDS_SEPARATOR=','")
 find_package(Threads REQUIRED)
-target_link_libraries(fogrelay PRIVATE sodium dependencies erasure_kernel Threads::Threads)
+target_link_libraries(fogrelay PRIVATE sodium dependencies Threads::Threads)
 if(WIN32)
   file(CONFIGURE OUTPUT ${include_directory}/arpa/inet.h CONTENT "#include <ws2tcpip.h>\n")
   target_compile_definitions(fogrelay PRIVATE _WIN32_WINNT=0x0a00 NOMINMAX WIN32_LEAN_AND_MEAN
