@@ -162,25 +162,69 @@ def find_admission_times(record: Record, session: Session) -> list[float]:
     return [time for time in times if time < math.inf]
 
 
+class Overloads:
+    """Each measure covers the second before `time`."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.edges = [node for node in record.caps if get_role(node) == "edge"]
+        self.totals = {edge: [0, *accumulate(record.sends[edge].sizes)] for edge in self.edges}
+
+    def get_sent_rate(self, edge: str, time: float) -> float:
+        first, last = (bisect.bisect(self.record.sends[edge].times, t) for t in (time - 1, time))
+        return self.totals[edge][last] - self.totals[edge][first]
+
+    def list_skipping_sessions(self, edge: str, time: float) -> list[Session]:
+        """Those that `edge` serves. Empty unless it is overloaded."""
+        if self.get_sent_rate(edge, time) <= 0.95 * self.record.get_capacity(edge, time, time):
+            return []
+        served = [
+            s
+            for s in self.record.sessions
+            if s.admission_time <= time < s.leave_time
+            and any(e == edge and 0 <= time - t < SILENCE_TIMEOUT_S for t, e, _ in s.direct_grants)
+        ]
+        skipping = [
+            s for s in served if any(not r.is_played and 0 <= time - r.time < 1 for r in s.releases)
+        ]
+        return skipping if len(skipping) * 100 > len(served) else []
+
+    def is_past_grace(self, edge: str, start: float, end: float) -> bool:
+        steps = range(int((end - start + OVERLOAD_GRACE_S) * 4) + 1)
+        return all(self.list_skipping_sessions(edge, end - step / 4) for step in steps)
+
+    def has_room(self, time: float) -> bool:
+        """True if the other edges could send a whole stream to each player that skips."""
+        skipping = {edge: self.list_skipping_sessions(edge, time) for edge in self.edges}
+        spare_rate = sum(
+            max(0, self.record.get_capacity(edge, time, time) - self.get_sent_rate(edge, time))
+            for edge in self.edges
+            if not skipping[edge] and not self.record.is_failed(edge, time, time)
+        )
+        nodes = {session.node for sessions in skipping.values() for session in sessions}
+        return spare_rate >= len(nodes) * self.record.peak_rate
+
+    def find_violation(self, session: Session, time: float) -> str | None:
+        edges = [edge for edge in self.edges if self.is_past_grace(edge, time, time)]
+        grants = [grant for grant in session.direct_grants if grant[0] >= time]
+        if grants and min(grants)[1] in edges:
+            return "admitted by an overloaded edge"
+        if edges and not self.has_room(time):
+            return "admitted without room for the players that skip"
+        for source, times in self.record.push_times.get(session.node, {}).items():
+            push_time = next((t for t in times if time < t < session.leave_time), None)
+            if (
+                source.server in edges
+                and push_time is not None
+                and self.is_past_grace(source.server, time, push_time)
+            ):
+                return "served by an edge that was overloaded at its admission"
+        return None
+
+
 def check_overload_admissions(record: Record) -> Verdicts:
-    """Overload is judged over the second before each multiple of 0.25 s."""
-    edges = [node for node in record.caps if get_role(node) == "edge"]
-    totals = {edge: [0, *accumulate(record.sends[edge].sizes)] for edge in edges}
-    skips = [(r.time, s.node) for s in record.sessions for r in s.releases if not r.is_played]
-
-    def is_saturated(edge: str, time: float) -> bool:
-        first, last = (bisect.bisect(record.sends[edge].times, t) for t in (time - 1, time))
-        capacity = record.get_capacity(edge, time, time)
-        return totals[edge][last] - totals[edge][first] > 0.95 * capacity
-
-    def is_overloaded(time: float) -> bool:
-        if not any(is_saturated(edge, time) for edge in edges):
-            return False
-        admitted_count = sum(s.admission_time <= time < s.leave_time for s in record.sessions)
-        return len({node for t, node in skips if time - 1 < t <= time}) * 100 > admitted_count
-
+    overloads = Overloads(record)
     for session in record.sessions:
         for time in find_admission_times(record, session):
-            steps = range(int(OVERLOAD_GRACE_S * 4) + 1)
-            is_late = all(is_overloaded(time - step / 4) for step in steps)
-            yield record.describe_case(time, session.node, "admitted") if is_late else None
+            violation = overloads.find_violation(session, time)
+            yield record.describe_case(time, session.node, violation) if violation else None

@@ -253,16 +253,36 @@ def send_at_rate(record: Record, ratio: float, start_time: float) -> None:
 
 
 def add_overload(record: Record, ratio: float, time: float) -> None:
-    """For the 4 s before `time`, players skip and an edge sends `ratio` times its cap."""
+    """For the 4 s before `time`, edge-0 sends `ratio` times its cap, and its players skip."""
     send_at_rate(record, ratio, time - 4)
     skips = [Release(time - index / 2, min(record.chunks), False) for index in range(8)]
-    record.sessions[:-1] = [replace(session, releases=skips) for session in record.sessions[:-1]]
+    for session in record.sessions[:-1]:
+        session.releases = skips
+        session.direct_grants = [(time - 4, "edge-0", 0), *session.direct_grants]
+
+
+def admit_beside_overload(record: Record, edge: str) -> float:
+    time = record.sessions[-1].join_time + 1
+    record.sessions[:] = [replace(s, admission_time=time - 5) for s in record.sessions]
+    record.sessions[-1].admission_time = time
+    record.sessions[-1].direct_grants = [(time, edge, 0)]
+    add_overload(record, 0.96, time)
+    return time
 
 
 def admit_during_overload(record: Record) -> None:
-    time = record.sessions[-1].join_time + 1
-    record.sessions[-1] = replace(record.sessions[-1], admission_time=time)
-    add_overload(record, 0.96, time)
+    admit_beside_overload(record, "edge-0")
+
+
+def admit_at_another_edge_without_room(record: Record) -> None:
+    admit_beside_overload(record, "edge-1")
+    record.peak_rate = sum(record.caps.values())
+
+
+def serve_newcomer_at_overloaded_edge(record: Record) -> None:
+    time = admit_beside_overload(record, "edge-1")
+    record.peak_rate = 0
+    record.push_times[record.sessions[-1].node][Source("edge-0", 0, 0)] = array("d", [time + 0.1])
 
 
 def readmit_at_saturated_slow_edge(record: Record) -> None:
@@ -311,6 +331,8 @@ PLANTED_FAULTS: dict[rules.Rule, list[Callable[[Record], None]]] = {
     withdrawal_rules.check_withdrawn_capacity: [admit_after_withdrawal],
     admission_rules.check_overload_admissions: [
         admit_during_overload,
+        admit_at_another_edge_without_room,
+        serve_newcomer_at_overloaded_edge,
         readmit_at_saturated_slow_edge,
     ],
     rules.check_hops: [add_third_hop],

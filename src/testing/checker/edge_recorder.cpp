@@ -7,6 +7,7 @@
 
 #include "testing/checker/grant_recorder.h"
 #include "testing/checker/run_checks.h"
+#include "testing/checker/service_recorder.h"
 #include "testing/checker/supply.h"
 #include "wire/index_record.h"
 
@@ -22,7 +23,8 @@ class EdgeRecorder final : public GrantRecorder {
       : GrantRecorder(shard, node),
         load_{node,
               std::vector<std::uint64_t>(shard.record.seconds.size() * load_intervals_per_second)},
-        other_load_(load_) {}
+        other_load_(load_),
+        service_(node, shard.record.service_periods) {}
 
   void record_send(RunTime now, std::optional<NodeIndex> destination, ByteView header,
                    std::size_t wire_size) override {
@@ -70,6 +72,7 @@ class EdgeRecorder final : public GrantRecorder {
     StripeMask requested_mask = 0;
     TrackId track;  // Of requested_mask.
     bool is_admitted = false;
+    bool is_home = false;
     std::optional<std::size_t> queue_period_index;  // While it waits.
   };
 
@@ -78,6 +81,7 @@ class EdgeRecorder final : public GrantRecorder {
 
   void handle_message(RunTime now, NodeIndex index, const Address& address,
                       const PlayerUpdate& update) {
+    service_.record_request(now, index, address);
     Player& player = players_[index];
     if (player.address != address || is_forgotten(now, player.receive_time)) {
       // An admission that the edge holds through the grace period is no new one.
@@ -92,6 +96,7 @@ class EdgeRecorder final : public GrantRecorder {
     if (std::exchange(player.id, update.player_id) != update.player_id) player.is_admitted = false;
     player.send_time = update.send_time;
     player.receive_time = now;
+    player.is_home = update.is_home;
     player.requested_mask = update.direct_mask & all_data_stripes_mask;
     Grants& grants = get_grants(now, index);
     const bool is_same_track = std::exchange(player.track, update.track_id) == update.track_id;
@@ -114,6 +119,7 @@ class EdgeRecorder final : public GrantRecorder {
     Player& player = players_[index];
     if (player.address != address) return;  // For an earlier process on the player's node.
     record_keys(now, index, status);
+    service_.record_status(now, index, status.is_admitted && player.is_home);
     if (status.stream_error == StreamError::ended) {  // The player is in no queue.
       player.is_admitted = false;
       player.queue_period_index.reset();
@@ -166,8 +172,9 @@ class EdgeRecorder final : public GrantRecorder {
                             .node = node_});
   }
 
-  void handle_message(RunTime /*now*/, NodeIndex player, const Address& /*address*/,
+  void handle_message(RunTime now, NodeIndex player, const Address& address,
                       const RepairRequest& message) {
+    service_.record_request(now, player, address);
     auto& repairs = tracks_[message.track_id].repairs;
     for (const auto& [sequence, mask] : message.requests) {
       if (mask == 0) {
@@ -224,12 +231,15 @@ class EdgeRecorder final : public GrantRecorder {
     if (shard_.roles[destination] == Role::fog) shard_.record_fog_node_use(now, node_, destination);
     if (shard_.roles[destination] != Role::player) return false;
     if (!stripe.is_repair) measure_queue_delay(now, stripe.track_id, stripe.sequence);
-    if (const auto repair = track.repairs.find({stripe.sequence, destination});
-        repair != track.repairs.end()) {
+    const auto repair = track.repairs.find({stripe.sequence, destination});
+    const bool is_requested_repair = repair != track.repairs.end();
+    if (is_requested_repair) {
       repair->second &= ~get_grant_mask(stripe.stripe_index);
       if (repair->second == 0) track.repairs.erase(repair);
     }
-    return add_sent_stripe(destination, stripe.stripe_index, stripe) && !stripe.is_repair;
+    const bool is_granted = add_sent_stripe(destination, stripe.stripe_index, stripe);
+    service_.record_stripe(now, destination, is_granted || is_requested_repair);
+    return is_granted && !stripe.is_repair;
   }
 
   void record_latest_sequence(RunTime now, TrackId track_id, SequenceNumber sequence) {
@@ -316,6 +326,7 @@ class EdgeRecorder final : public GrantRecorder {
 
   EdgeLoad load_;
   EdgeLoad other_load_;  // All but granted direct stripes.
+  ServiceRecorder service_;
   std::unordered_map<NodeIndex, Player> players_;
   TrackMap<Track> tracks_;
   RunTime backlog_time_ = -never;  // When the backlog last was half the playout deadline.

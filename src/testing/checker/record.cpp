@@ -50,6 +50,7 @@ bool has_valid_indices(const Record& record, const RunDescription& description) 
          std::ranges::all_of(record.losses, is_node, &PacketLoss::edge) &&
          std::ranges::all_of(record.withdrawals, is_node, &Withdrawal::server) &&
          std::ranges::all_of(record.withdrawals, is_node, &Withdrawal::player) &&
+         std::ranges::all_of(record.service_periods, is_node, &ServicePeriod::player) &&
          std::ranges::all_of(record.edge_loads, is_valid_load) &&
          std::ranges::all_of(record.violations.rules, is_valid_rule);
 }
@@ -102,6 +103,7 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.withdrawals, shard.withdrawals);
   append_elements(total.acceptances, shard.acceptances);
   append_elements(total.queue_periods, shard.queue_periods);
+  append_elements(total.service_periods, shard.service_periods);
   append_elements(total.origin_outages, shard.origin_outages);
   append_elements(total.input_outages, shard.input_outages);
   append_elements(total.audit_times, shard.audit_times);
@@ -131,6 +133,7 @@ void sort_record(Record& record) {
   std::ranges::sort(record.withdrawals);
   std::ranges::sort(record.acceptances);
   std::ranges::sort(record.queue_periods);
+  std::ranges::sort(record.service_periods);
   std::ranges::sort(record.access.receipts);
   std::ranges::sort(record.access.disk_losses);
   std::ranges::sort(record.access.key_uses);

@@ -147,6 +147,26 @@ struct QueuePeriod {
   }
 };
 
+// An edge counted a player's lease or, with `has_stripes`, sent it stripes at most 1 s apart.
+struct ServicePeriod {
+  NodeIndex edge = 0;
+  NodeIndex player = 0;
+  RunTime start{};
+  RunTime end{};
+  bool has_stripes = false;
+  RunTime request_time = never;  // Of the player's last request before the first stripe, if any.
+
+  auto operator<=>(const ServicePeriod&) const = default;
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.edge);
+    visit(2, self.player);
+    visit(3, self.start);
+    visit(4, self.end);
+    visit(5, self.has_stripes);
+    visit(6, self.request_time);
+  }
+};
+
 // Chunks count in the second of their t0, and bytes in the second in which they are sent.
 struct SecondRecord {
   std::uint64_t on_time_count = 0;
@@ -241,6 +261,7 @@ struct Record {
   std::vector<Withdrawal> withdrawals;
   std::vector<Acceptance> acceptances;
   std::vector<QueuePeriod> queue_periods;
+  std::vector<ServicePeriod> service_periods;
   std::vector<OriginOutage> origin_outages;
   std::vector<InputOutage> input_outages;
   std::vector<RunTime> audit_times;
@@ -272,6 +293,7 @@ struct Record {
     visit(19, self.fog_cross_site_bytes);
     visit(20, self.input_outages);
     visit(21, self.access);
+    visit(22, self.service_periods);
   }
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <ranges>
 #include <set>
 
 #include "testing/checker/fit_model.h"
@@ -17,8 +16,6 @@ namespace {
 
 constexpr std::size_t window_second_count = 5;
 constexpr Duration retention_period = 60s;
-constexpr Duration overload_grace = 2500ms;
-constexpr double overload_utilization = 0.95;
 
 std::optional<std::uint64_t> check_window(Record& record, std::string_view rule,
                                           std::size_t first_second, std::size_t second_count) {
@@ -71,75 +68,6 @@ void check_audit(const ChunkCatalog& catalog, Record& record, std::size_t origin
       record.violations.add_violation(Promise::durability, "chunk_lost", example);
     }
   }
-}
-
-// For each load interval: over the second that ends with it, more than 1% of the admitted players
-// logged a skip, and an edge sent more than 95% of its true cap.
-std::vector<bool> find_overloaded_intervals(const RunDescription& description,
-                                            const Record& record) {
-  const std::size_t interval_count = record.seconds.size() * load_intervals_per_second;
-  const auto get_index = [&](RunTime time) {
-    return std::min<std::size_t>(std::max(time, 0us) / load_interval, interval_count);
-  };
-  std::vector<std::int64_t> admitted_changes(interval_count + 1);
-  std::vector<std::int64_t> skipping_changes(interval_count + 1);
-  for (const SessionRecord& session : record.sessions) {
-    if (!session.admission_time) continue;
-    ++admitted_changes[get_index(*session.admission_time)];
-    --admitted_changes[get_index(session.end_time)];
-    std::size_t covered_end = 0;
-    for (const SkipRecord& skip :
-         session.segments | std::views::transform(&Segment::skips) | std::views::join) {
-      if (skip.time > session.end_time) continue;  // The player was waiting to rejoin.
-      const std::size_t start = std::max(covered_end, get_index(skip.time));
-      covered_end = std::max(start, get_index(skip.time + 1s));
-      ++skipping_changes[start];
-      --skipping_changes[covered_end];
-    }
-  }
-  std::vector<bool> is_overloaded(interval_count);
-  std::int64_t admitted_count = 0;
-  std::int64_t skipping_count = 0;
-  for (std::size_t index = 0; index < interval_count; ++index) {
-    admitted_count += admitted_changes[index];
-    skipping_count += skipping_changes[index];
-    const auto is_saturated = [&](const EdgeLoad& load) {
-      const Bitrate cap = get_true_cap(description.nodes[load.edge],
-                                       load_interval * static_cast<std::int64_t>(index));
-      return get_trailing_rate(load, index) >
-             overload_utilization * static_cast<double>(cap.bits_per_second);
-    };
-    is_overloaded[index] = skipping_count * 100 > admitted_count &&
-                           std::ranges::any_of(record.edge_loads, is_saturated);
-  }
-  return is_overloaded;
-}
-
-// When the player learned of its admission, unless a TCP retransmission or a pause of the player
-// delayed that message, which the edge then cannot recall. In that case, when the edge sent it.
-RunTime find_admission_time(const RunDescription& description, const Record& record,
-                            std::span<const Acceptance> acceptances_by_player,
-                            const SessionRecord& session, RunTime receive_time) {
-  const Acceptance* latest = nullptr;
-  for (const Acceptance& acceptance :
-       std::ranges::equal_range(acceptances_by_player, session.node, {}, &Acceptance::player)) {
-    if (session.join_time <= acceptance.time && acceptance.time <= receive_time &&
-        (latest == nullptr || latest->time < acceptance.time)) {
-      latest = &acceptance;
-    }
-  }
-  if (latest == nullptr) return receive_time;
-  const Duration rtt = description.get_path_rtt(session.node, latest->server);
-  const Period transit{latest->time, latest->time + rtt};
-  const auto losses =
-      std::ranges::equal_range(record.losses, session.node, {}, &PacketLoss::player);
-  const bool is_delayed = is_ever_frozen(description.nodes[session.node], transit) ||
-                          std::ranges::any_of(losses, [&](const PacketLoss& loss) {
-                            return loss.edge == latest->server && transit.start <= loss.time &&
-                                   loss.time <= transit.end &&
-                                   std::chrono::abs(loss.recovery_time - receive_time) <= rtt;
-                          });
-  return is_delayed ? latest->time : receive_time;
 }
 
 }  // namespace
@@ -227,28 +155,6 @@ void check_durability(const RunDescription& description, const ChunkCatalogs& ca
         has_live_majority(description.duration)) {
       record.invalid_reasons.push_back(fmt::format(
           "no durability audit followed the origin crash at {} s", to_seconds(entry.outage.start)));
-    }
-  }
-}
-
-void check_overload_admissions(const RunDescription& description, Record& record) {
-  const std::vector<bool> is_overloaded = find_overloaded_intervals(description, record);
-  const auto is_late_in_overload = [&](RunTime time) {
-    // A trailing second outlasts the overload, so the second centred on the admission counts too.
-    const std::int64_t end =
-        std::min<std::int64_t>((time + 500ms) / load_interval, std::ssize(is_overloaded));
-    const std::int64_t start = (time - overload_grace) / load_interval;
-    return time >= overload_grace && start < end &&
-           std::all_of(is_overloaded.begin() + start, is_overloaded.begin() + end, std::identity{});
-  };
-  std::vector<Acceptance> acceptances_by_player = record.acceptances;
-  std::ranges::stable_sort(acceptances_by_player, {}, &Acceptance::player);
-  for (const SessionRecord& session : record.sessions) {
-    if (session.admission_time && is_late_in_overload(*session.admission_time) &&
-        is_late_in_overload(find_admission_time(description, record, acceptances_by_player, session,
-                                                *session.admission_time))) {
-      record.violations.add_violation(Promise::admission, "admitted_during_overload",
-                                      {.time = *session.admission_time, .node = session.node});
     }
   }
 }

@@ -147,39 +147,6 @@ TEST_F(PromiseTest, DeadAssignmentDetectsANewSubscriptionButNoRetry) {
   EXPECT_EQ(find_violations(), (RuleCounts{{"player_subscribed_to_dead_node", 1}}));
 }
 
-TEST_F(PromiseTest, AdmissionDetectsAJoinDuringAnOverloadOfTheTrueCap) {
-  const auto run_overload = [&](RunTime admission_time) {
-    publish_chunks();
-    admit_player(player);
-    for (std::uint32_t index = 30; index < 100; ++index) {
-      get_node(player).record_skip(get_t0(index) + 2s, get_sequence(index), SkipReason::refused);
-    }
-    for (RunTime now = 0s; now < 20s; now += 10ms) send_stripe(edge, now, player, 4900);
-    get_node(second_player).record_join(admission_time - 2s);
-    get_node(second_player).record_notice(admission_time, PlayerNotice::admitted);
-    return find_violations("admission");
-  };
-  EXPECT_THAT(run_overload(7600ms), IsEmpty());
-  description.nodes[edge].slowdowns = {{.ratio = 0.5}};
-  EXPECT_THAT(run_overload(7400ms), IsEmpty());
-  EXPECT_EQ(run_overload(7600ms), (RuleCounts{{"admitted_during_overload", 1}}));
-  EXPECT_THAT(run_overload(12500ms), IsEmpty());
-
-  // Only an admission that the edge sent in time, and that TCP then delayed, may arrive later.
-  const auto delay_admission = [&](RunTime send_time, RunTime recovery_time) {
-    trace_message(second_edge, send_time, Direction::received, second_player, PlayerUpdate{});
-    trace_message(second_edge, send_time, Direction::sent, second_player,
-                  EdgeStatus{.is_admitted = true});
-    get_recorder().record_loss(send_time, second_edge, second_player,
-                               Bytes{static_cast<std::uint8_t>(PacketType::sealed_reply)},
-                               recovery_time);
-    return run_overload(9s)["admitted_during_overload"];
-  };
-  EXPECT_EQ(delay_admission(7400ms, 9s), 0);
-  EXPECT_EQ(delay_admission(7600ms, 9s), 1);
-  EXPECT_EQ(delay_admission(7400ms, never), 1);
-}
-
 TEST_F(PromiseTest, HopCountDetectsEveryPathButTheTwoPermitted) {
   send_stripe(edge, 1s, player);
   send_stripe(edge, 1s, fog);
