@@ -61,7 +61,7 @@ PlanInput read_scenario_input(const PlanOptions& options) {
   PlanInput input{describe_supply(scenario)};
   for (const scenario::Event& event : scenario.events) {
     if (event.kind != scenario::EventKind::power_cut) continue;
-    input.cut_fraction = std::max(input.cut_fraction, event.fraction);
+    input.cut_fraction = std::max(input.cut_fraction, scenario::get_target_share(scenario, event));
   }
   return input;
 }

@@ -122,7 +122,8 @@ Supply describe_supply(const scenario::Scenario& scenario) {
   add_viewers(scenario, supply);
   for (const scenario::Event& event : scenario.events) {
     if (event.kind != scenario::EventKind::fog_drop || event.duration_s > 0) continue;
-    supply.drop_rate += (1 - supply.drop_rate) * event.fraction * event.drop;
+    supply.drop_rate +=
+        (1 - supply.drop_rate) * scenario::get_target_share(scenario, event) * event.drop;
   }
   return supply;
 }

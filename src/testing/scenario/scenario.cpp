@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "testing/scenario/names.h"
 
@@ -36,6 +37,38 @@ bool has_target_role(EventKind kind) {
 
 bool is_encoder_event(EventKind kind) {
   return kind == EventKind::bitrate_change || kind == EventKind::encoder_stall;
+}
+
+TargetRole get_target_role(const Event& event) {
+  if (has_target_role(event.kind)) {
+    return event.role == TargetRole::site ? TargetRole::edge : event.role;
+  }
+  switch (event.kind) {
+    case EventKind::edge_slow:
+      return TargetRole::edge;
+    case EventKind::rendition_outage:
+      return TargetRole::origin;
+    case EventKind::player_loss:
+    case EventKind::player_lie:
+    case EventKind::path_mtu:
+    case EventKind::player_slow:
+    case EventKind::leave:
+    case EventKind::change_account:
+    case EventKind::restart:
+    case EventKind::token_expiry:
+      return TargetRole::player;
+    case EventKind::control:
+      if (event.action == ControlKind::revoke_accounts) return TargetRole::player;
+      return event.action == ControlKind::revoke_nodes ? TargetRole::fog : TargetRole::edge;
+    default:
+      return TargetRole::fog;
+  }
+}
+
+double get_target_share(const Scenario& scenario, const Event& event) {
+  if (!event.isp) return event.fraction;
+  const std::vector<double>& shares = scenario.edges.isp_shares;
+  return event.fraction * shares.at(*event.isp) / std::reduce(shares.begin(), shares.end());
 }
 
 bool has_access_events(const Scenario& scenario) {
@@ -74,7 +107,11 @@ void apply_bitrate_scale(Scenario& scenario, double bitrate_scale) {
     group.queue_ms /= bitrate_scale;
   }
   for (PlayerGroup& group : scenario.players) scale_range(group.downlink_mbps, bitrate_scale);
-  for (Event& event : scenario.events) event.downlink_mbps *= bitrate_scale;
+  for (Event& event : scenario.events) {
+    event.downlink_mbps *= bitrate_scale;
+    event.uplink_mbps *= bitrate_scale;
+    event.burst_ms /= bitrate_scale;
+  }
 }
 
 }  // namespace fogrelay::scenario

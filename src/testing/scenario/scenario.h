@@ -103,6 +103,8 @@ enum class EventKind : std::uint8_t {
   change_account,
   restart,
   token_expiry,
+  fog_policer,
+  isp_congestion,
 };
 enum class ControlKind : std::uint8_t {
   end_match,
@@ -124,13 +126,14 @@ struct Event {
   double spread_s = 0;
   double duration_s = 0;  // 0 is permanent.
   std::optional<std::uint32_t> site;
+  std::optional<std::uint32_t> isp;  // Only its homes are targets, and `fraction` is of those.
 
   bool include_players = false;                 // power_cut
   double drop = 0.03;                           // fog_drop
   DropUnit unit = DropUnit::chunk;              // fog_drop
   double rate = 0.01;                           // fog_corrupt
   CorruptMode mode = CorruptMode::flip;         // fog_corrupt
-  double uplink_ratio = 0.5;                    // fog_slow
+  double uplink_ratio = 0.5;                    // fog_slow, isp_congestion
   double capacity_ratio = 0.5;                  // edge_slow
   TargetRole role = TargetRole::fog;            // See has_target_role.
   DiskState disk = DiskState::kept;             // kill
@@ -144,6 +147,9 @@ struct Event {
   double period_ms = 100;                       // cpu_limit
   std::uint32_t rendition_index = 0;            // rendition_outage
   ControlKind action = ControlKind::end_match;  // control
+  double uplink_mbps = 5;                       // fog_policer
+  double burst_ms = 100;                        // fog_policer
+  std::uint32_t to_isp = 0;                     // isp_congestion
 };
 
 struct Scenario {
@@ -165,6 +171,10 @@ struct Scenario {
 [[nodiscard]] bool has_target_role(EventKind kind);
 // True if the event acts on the encoder, and on no node.
 [[nodiscard]] bool is_encoder_event(EventKind kind);
+// The role of the nodes that `event` selects. For the role `site` it is `edge`.
+[[nodiscard]] TargetRole get_target_role(const Event& event);
+// The expected share of the target role's nodes that `event` affects.
+[[nodiscard]] double get_target_share(const Scenario& scenario, const Event& event);
 // True if an event has the kind control, change_account, restart or token_expiry.
 [[nodiscard]] bool has_access_events(const Scenario& scenario);
 // The mean payload rate of each rendition, highest first.

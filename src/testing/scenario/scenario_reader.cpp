@@ -169,7 +169,7 @@ PlayerGroup read_player_group(const config_file::ConfigTable& table) {
 }
 
 // Reads only the keys of event.kind, so another kind's key is reported as unknown.
-void read_event_parameters(const config_file::ConfigTable& table, const StreamSpec& stream,
+void read_event_parameters(const config_file::ConfigTable& table, const Scenario& scenario,
                            Event& event) {
   switch (event.kind) {
     case EventKind::power_cut:
@@ -182,6 +182,14 @@ void read_event_parameters(const config_file::ConfigTable& table, const StreamSp
       return read_choice(table, "mode", corrupt_mode_names, event.mode);
     case EventKind::fog_slow:
       return read_number(table, "uplink_ratio", 0.001, 100, event.uplink_ratio);
+    case EventKind::fog_policer:
+      read_number(table, "uplink_mbps", 0.01, max_link_mbps, event.uplink_mbps);
+      return read_number(table, "burst_ms", 1, max_delay_ms, event.burst_ms);
+    case EventKind::isp_congestion:
+      event.isp = get_count(table, "isp", 0, scenario.edges.isp_shares.size() - 1);
+      event.to_isp = get_count(table, "to_isp", 0, scenario.edges.isp_shares.size() - 1);
+      if (event.to_isp == event.isp) table.reject_value("to_isp", "expected another ISP than isp");
+      return read_number(table, "uplink_ratio", 0.001, 1, event.uplink_ratio);
     case EventKind::edge_slow:
       return read_number(table, "capacity_ratio", 0.001, 100, event.capacity_ratio);
     case EventKind::kill:
@@ -205,7 +213,7 @@ void read_event_parameters(const config_file::ConfigTable& table, const StreamSp
     case EventKind::rendition_outage:
       if (table.has_key("rendition_index")) {
         event.rendition_index =
-            get_count(table, "rendition_index", 0, stream.lower_renditions_kbps.size());
+            get_count(table, "rendition_index", 0, scenario.stream.lower_renditions_kbps.size());
       }
       return;
     case EventKind::control:
@@ -238,7 +246,13 @@ Event read_event(const config_file::ConfigTable& table, const Scenario& scenario
     event.role = static_cast<TargetRole>(
         table.get_choice("role", {target_role_names.begin(), target_role_names.end() - 1}));
   }
-  read_event_parameters(table, scenario.stream, event);
+  read_event_parameters(table, scenario, event);
+  if (table.has_key("isp")) {
+    event.isp = get_count(table, "isp", 0, scenario.edges.isp_shares.size() - 1);
+    const TargetRole role = get_target_role(event);
+    if (is_encoder_event(event.kind) || (role != TargetRole::fog && role != TargetRole::player))
+      table.reject_value("isp", "expected an event whose targets are fog nodes or players");
+  }
   return event;
 }
 

@@ -45,6 +45,12 @@ void AccessLink::apply_faults(const FaultState& faults) {
   shaper_.set_rate(
       Bitrate::from_mbps(cpu_ratio * std::min(world_.get_node(node_).rate_mbps * faults.rate_ratio,
                                               faults.max_rate_mbps)));
+  policer_burst_ = faults.policer_burst;
+  if (policer_burst_ > 0us) policer_.set_rate(Bitrate::from_mbps(faults.policed_rate_mbps));
+  std::erase_if(peering_shapers_,
+                [&](const auto& entry) { return !faults.peering_ratios.contains(entry.first); });
+  for (const auto& [isp, ratio] : faults.peering_ratios)
+    peering_shapers_[isp].set_rate(Bitrate::from_mbps(world_.get_node(node_).rate_mbps * ratio));
   extra_delay_ = faults.extra_delay;
   unreachable_role_mask_ = faults.unreachable_role_mask;
   max_udp_wire_size_ = faults.max_udp_wire_size;
@@ -74,7 +80,9 @@ std::optional<Envelope> AccessLink::pass_uplink(TimePoint now, Endpoint remote, 
       .transport = transport,
   };
   if (!shapes_downlink_) {
-    const std::optional<TimePoint> departure_time = enqueue_packet(now, transport, wire_size);
+    std::optional<TimePoint> departure_time = enqueue_packet(now, transport, wire_size);
+    if (departure_time && is_udp)
+      departure_time = pass_provider(*departure_time, remote.node, wire_size);
     if (!departure_time) return drop_packet(LinkOutcome::uplink_overflow);
     envelope.time = *departure_time;
   }
@@ -126,6 +134,17 @@ bool AccessLink::pass_firewall(const Envelope& envelope) {
   }
   if (!is_accepted) counters_.count_packet(LinkOutcome::filtered);
   return is_accepted;
+}
+
+std::optional<TimePoint> AccessLink::pass_provider(TimePoint time, NodeIndex destination,
+                                                   std::size_t wire_size) {
+  if (policer_burst_ > 0us && !policer_.enqueue_packet(time, wire_size, policer_burst_))
+    return std::nullopt;
+  if (peering_shapers_.empty() || world_.get_node(destination).role != Role::player) return time;
+  const auto entry = peering_shapers_.find(world_.get_node(destination).isp);
+  if (entry == peering_shapers_.end()) return time;
+  return entry->second.enqueue_packet(
+      time, wire_size, scale_duration(default_queue_limit, 1 / world_.get_bitrate_scale()));
 }
 
 std::nullopt_t AccessLink::drop_packet(LinkOutcome outcome) {

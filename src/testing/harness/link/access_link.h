@@ -66,6 +66,11 @@ class AccessLink {
   [[nodiscard]] std::optional<TimePoint> enqueue_packet(TimePoint now, Transport transport,
                                                         std::size_t wire_size);
 
+  // Returns when a packet that leaves the uplink at `time` has passed the policer and the link to
+  // the ISP of `destination`, or nullopt if either drops it.
+  [[nodiscard]] std::optional<TimePoint> pass_provider(TimePoint time, NodeIndex destination,
+                                                       std::size_t wire_size);
+
   const World& world_;
   LinkCounters& counters_;
   NodeIndex node_;
@@ -76,6 +81,9 @@ class AccessLink {
   std::size_t max_udp_wire_size_ = path_mtu;
   FastRandom random_;
   Shaper shaper_;
+  Shaper policer_;  // It meters packets, and delays none.
+  Duration policer_burst_{};
+  std::map<std::uint32_t, Shaper> peering_shapers_;  // By destination ISP.
   Duration queue_limit_;
   Duration extra_delay_{};
   LossModel uplink_loss_;

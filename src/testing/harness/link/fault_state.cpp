@@ -37,6 +37,15 @@ void add_event(FaultState& state, const scenario::Event& event) {
     case scenario::EventKind::fog_slow:
       state.rate_ratio *= event.uplink_ratio;
       break;
+    case scenario::EventKind::fog_policer:
+      if (event.uplink_mbps < state.policed_rate_mbps) {
+        state.policed_rate_mbps = event.uplink_mbps;
+        state.policer_burst = from_seconds(event.burst_ms / 1000);
+      }
+      break;
+    case scenario::EventKind::isp_congestion:
+      state.peering_ratios.try_emplace(event.to_isp, 1).first->second *= event.uplink_ratio;
+      break;
     case scenario::EventKind::edge_slow:
       state.rate_ratio *= event.capacity_ratio;
       break;

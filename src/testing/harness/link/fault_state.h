@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <limits>
+#include <map>
 #include <span>
 
 #include "testing/harness/world/world.h"
@@ -20,7 +21,10 @@ struct FaultState {
   std::size_t max_udp_wire_size = path_mtu;
   double rate_ratio = 1;
   double max_rate_mbps = std::numeric_limits<double>::infinity();
-  Duration extra_delay{};  // Of each packet that the node sends.
+  double policed_rate_mbps = std::numeric_limits<double>::infinity();
+  Duration policer_burst{};
+  std::map<std::uint32_t, double> peering_ratios;  // By destination ISP, of the uplink's rate.
+  Duration extra_delay{};                          // Of each packet that the node sends.
   double run_fraction = 1;
   Duration cpu_period{};  // The longest of the cpu_limit events.
   std::bitset<scenario::max_rendition_count> stopped_renditions;  // Of an origin's input.

@@ -76,7 +76,8 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
   }
   add_change(node.slowdowns, faults.rate_ratio * faults.run_fraction);
   add_change(node.slowdowns,
-             std::min(1.0, faults.max_rate_mbps / plan.world.get_node(action.node).rate_mbps));
+             std::min(1.0, std::min(faults.max_rate_mbps, faults.policed_rate_mbps) /
+                               plan.world.get_node(action.node).rate_mbps));
   const Duration delay =
       faults.extra_delay + scale_duration(faults.cpu_period, 1 - faults.run_fraction);
   if (delay > 0us) {
@@ -89,6 +90,7 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
   }
   add_change(node.degradations, (1 - faults.extra_loss) * (1 - faults.chunk_drop_probability) *
                                     (1 - faults.packet_drop_probability));
+  for (const auto& [isp, ratio] : faults.peering_ratios) add_change(node.degradations, ratio);
   // A node that has corrupted data need not be trusted again.
   const double intact_share = (1 - faults.flip_probability) * (1 - faults.replay_probability);
   if (intact_share < 1) {
@@ -144,6 +146,7 @@ checker::FaultLabel describe_event(const scenario::Event& event) {
   } else if (!scenario::is_encoder_event(event.kind)) {
     text += fmt::format(" {:g}%", event.fraction * 100);
   }
+  if (event.isp) text += fmt::format(" of ISP {}", *event.isp);
   // The extra millisecond covers the rounding of each target's onset and duration.
   return {from_seconds(event.at_s), from_seconds(event.at_s + event.duration_s), text,
           from_seconds(event.spread_s) + 1ms,

@@ -12,41 +12,23 @@ double draw_join_time(const scenario::PlayerGroup& group, FastRandom& random) {
   return group.join_start_s + position * group.join_duration_s;
 }
 
-Role get_target_node_role(const scenario::Event& event) {
-  if (scenario::has_target_role(event.kind)) {
-    return event.role == scenario::TargetRole::site ? Role::edge : static_cast<Role>(event.role);
+std::vector<NodeIndex> list_population(const World& world, const scenario::Event& event,
+                                       Role role) {
+  std::vector<NodeIndex> nodes;
+  for (const NodeIndex node : world.get_nodes(role)) {
+    if (!event.isp || world.get_node(node).isp == *event.isp) nodes.push_back(node);
   }
-  switch (event.kind) {
-    case scenario::EventKind::edge_slow:
-      return Role::edge;
-    case scenario::EventKind::rendition_outage:
-      return Role::origin;
-    case scenario::EventKind::player_loss:
-    case scenario::EventKind::player_lie:
-    case scenario::EventKind::path_mtu:
-    case scenario::EventKind::player_slow:
-    case scenario::EventKind::leave:
-    case scenario::EventKind::change_account:
-    case scenario::EventKind::restart:
-    case scenario::EventKind::token_expiry:
-      return Role::player;
-    case scenario::EventKind::control:
-      if (event.action == scenario::ControlKind::revoke_accounts) return Role::player;
-      return event.action == scenario::ControlKind::revoke_nodes ? Role::fog : Role::edge;
-    default:
-      return Role::fog;
-  }
+  return nodes;
 }
 
 std::vector<NodeIndex> draw_targets(const World& world, const scenario::Event& event,
                                     FastRandom& random) {
-  const Role role = get_target_node_role(event);
-  const auto population = world.get_nodes(role);
-  std::vector<NodeIndex> targets(population.begin(), population.end());
+  const Role role = static_cast<Role>(scenario::get_target_role(event));
+  std::vector<NodeIndex> targets = list_population(world, event, role);
   if (role != Role::origin) random.shuffle_elements(targets);
   std::ranges::stable_partition(
       targets, [&](NodeIndex node) { return world.get_node(node).site == event.site; });
-  targets.resize(scenario::get_target_count(event.fraction, population.size()));
+  targets.resize(scenario::get_target_count(event.fraction, targets.size()));
   return targets;
 }
 
@@ -160,12 +142,10 @@ class ScheduleBuilder {
       add_target(event_index, node, event.at_s + event.spread_s * position);
     };
 
-    const auto population = world_.get_nodes(Role::fog);
-    if (population.empty()) return;
-    std::vector<NodeIndex> nodes(population.begin(), population.end());
+    std::vector<NodeIndex> nodes = list_population(world_, event, Role::fog);
+    if (nodes.empty()) return;
     std::ranges::stable_sort(nodes, {}, get_ring_distance);
-    const std::uint32_t target_count =
-        scenario::get_target_count(event.fraction, population.size());
+    const std::uint32_t target_count = scenario::get_target_count(event.fraction, nodes.size());
     std::for_each(nodes.begin(), nodes.begin() + target_count, cut_power);
     if (!event.include_players) return;
 
@@ -175,7 +155,7 @@ class ScheduleBuilder {
     const double last_share =
         static_cast<double>(nodes.begin() + target_count - last_domain.begin()) /
         static_cast<double>(last_domain.size());
-    for (const NodeIndex node : world_.get_nodes(Role::player)) {
+    for (const NodeIndex node : list_population(world_, event, Role::player)) {
       const std::uint32_t distance = get_ring_distance(node);
       if (distance < last_distance ||
           (distance == last_distance && random.generate_boolean(last_share))) {

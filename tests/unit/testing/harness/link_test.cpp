@@ -167,6 +167,41 @@ TEST(AccessLinkTest, DelaySpikeDelaysOnlySentPackets) {
             TimePoint{1ms});
 }
 
+// Sends 972 bytes each millisecond for 1 s, which is 8 Mbps on the wire.
+std::vector<Duration> measure_uplink_delays(AccessLink& link, NodeIndex destination) {
+  std::vector<Duration> delays;
+  for (TimePoint now; now < TimePoint{1s}; now += 1ms) {
+    if (const auto envelope = link.pass_uplink(now, {destination}, Transport::udp, 972))
+      delays.push_back(envelope->time - now);
+  }
+  return delays;
+}
+
+TEST(AccessLinkTest, PolicerDropsTheExcessWithoutDelay) {
+  scenario::Scenario scenario = create_test_scenario(1, 1);
+  scenario.events = {{.kind = scenario::EventKind::fog_policer, .uplink_mbps = 2}};
+  LinkFixture fixture(scenario);
+  fixture.fog_link.apply_faults(combine_events(scenario, std::array<std::uint16_t, 1>{0}));
+  const std::vector<Duration> delays = measure_uplink_delays(fixture.fog_link, fixture.edge);
+  EXPECT_NEAR(delays.size(), 275, 3);  // 2 Mbps for 1 s and for the burst of 0.1 s.
+  EXPECT_LT(std::ranges::max(delays) - std::ranges::min(delays), 5ms);
+}
+
+TEST(AccessLinkTest, IspCongestionQueuesOnlyThePacketsToThePlayersOfOneIsp) {
+  for (const bool is_congested : {true, false}) {
+    scenario::Scenario scenario = create_test_scenario(1, 1);
+    scenario.fog[0].uplink_mbps = {20, 20};
+    scenario.events = {{.kind = scenario::EventKind::isp_congestion,
+                        .uplink_ratio = 0.1,
+                        .to_isp = is_congested ? 0U : 1U}};
+    LinkFixture fixture(scenario);
+    fixture.fog_link.apply_faults(combine_events(scenario, std::array<std::uint16_t, 1>{0}));
+    const std::vector<Duration> delays = measure_uplink_delays(fixture.fog_link, fixture.player);
+    EXPECT_NEAR(delays.size(), is_congested ? 275 : 1000, 3);
+    EXPECT_EQ(std::ranges::max(delays) - std::ranges::min(delays) > 90ms, is_congested);
+  }
+}
+
 TEST(AccessLinkTest, PlayerSlowLimitsTheDownlinkRate) {
   scenario::Scenario scenario = create_test_scenario(1, 1);
   scenario.events = {{.kind = scenario::EventKind::player_slow}};

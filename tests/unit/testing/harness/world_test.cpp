@@ -109,6 +109,18 @@ TEST(ScheduleTest, ReplacesEachPlayerThatLeaves) {
   EXPECT_NEAR(polite_count, 1500, 140);
 }
 
+TEST(ScheduleTest, IspLimitsTheTargetsAndTheirFraction) {
+  for (const auto kind : {scenario::EventKind::power_cut, scenario::EventKind::fog_slow}) {
+    scenario::Scenario scenario = create_test_scenario(2000, 1);
+    scenario.edges.isp_shares = {0.75, 0.25};
+    scenario.events = {{.at_s = 50, .kind = kind, .fraction = 0.5, .isp = 1}};
+    const World world(scenario, 1);
+    const std::vector<Action> actions = select_actions(world, ActionKind::begin_event);
+    EXPECT_NEAR(actions.size(), 250, 30);
+    for (const Action& action : actions) EXPECT_EQ(world.get_node(action.node).isp, 1);
+  }
+}
+
 TEST(ScheduleTest, PowerCutTakesAdjacentDomainsWithTheirPlayers) {
   scenario::Scenario scenario = create_test_scenario(4000, 4000);
   scenario.events = {{.at_s = 50,

@@ -91,6 +91,11 @@ TEST(ScenarioReaderTest, NamesTheRejectedKey) {
       {"[[events]]\nat_s = 1\nkind = \"kill\"\nrole = \"all\"\n", "role"},
       {"[[events]]\nat_s = 1\nkind = \"leave\"\ndrop = 0.1\n", "drop"},
       {"[[events]]\nat_s = 1\nkind = \"leave\"\nsite = 2\n", "site"},
+      {"[[events]]\nat_s = 1\nkind = \"leave\"\nisp = 1\n", "isp"},
+      {"[[events]]\nat_s = 1\nkind = \"edge_slow\"\nisp = 0\n", "fog nodes or players"},
+      {"[[events]]\nat_s = 1\nkind = \"isp_congestion\"\nisp = 0\n", "to_isp"},
+      {"[[events]]\nat_s = 1\nkind = \"isp_congestion\"\nisp = 0\nto_isp = 0\n", "another ISP"},
+      {"[[events]]\nat_s = 1\nkind = \"fog_policer\"\nuplink_mbps = 0\n", "uplink_mbps"},
   };
   for (const auto& [suffix, key] : cases) {
     EXPECT_THAT([&text = suffix] { parse_with(text); },
