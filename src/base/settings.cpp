@@ -61,6 +61,8 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
         "Stripes that a player takes from one failure domain while other domains have room.");
   visit("repair_from_fog", settings.repair_from_fog, Range{},
         "Ask a fog node with spare upload for a lost stripe before asking an edge.");
+  visit("low_delay", settings.low_delay, Range{},
+        "Players never hold a keyframe for a switch down, so a large failure makes them skip.");
   visit("fog_loss_reserve", settings.fog_loss_reserve, Range{0, 1},
         "Share of the fog stripes in use that edges can replace at once.");
   visit("repair_reserve", settings.repair_reserve, Range{0, 1},

@@ -47,6 +47,10 @@ struct Settings {
   std::uint32_t min_local_slots_per_feed = 0;
   std::uint32_t max_stripes_per_domain = 3;
   bool repair_from_fog = true;
+  // true turns the keyframe hold off, which lowers the delay of a full system by up to 1 s. Off
+  // because most viewers then skip if a third of the fog nodes fail. Use it where delay matters
+  // more than that. See journal/step-down.md.
+  bool low_delay = false;
 
   // Admission.
   double fog_loss_reserve = 0.05;

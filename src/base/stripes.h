@@ -17,6 +17,20 @@ inline constexpr std::uint32_t max_stripes_per_player = 25;
 // An edge sheds repairs of more stripes first.
 inline constexpr std::uint32_t small_repair_count = 3;
 
+// A fog node can send a player this many further stripes of a low rendition within one slot.
+inline constexpr std::uint8_t max_secondary_count = 6;
+
+// The stripe that follows `primary_index` in a subscription at `position`. Position 0 is the
+// primary stripe itself, and the others are parity stripes.
+constexpr std::uint8_t get_secondary_index(std::uint8_t primary_index, std::uint32_t position) {
+  constexpr std::uint32_t parity_count = stripe_index_count - data_stripe_count;
+  constexpr std::uint32_t index_step = 37;  // Coprime to parity_count.
+  if (position == 0) return primary_index;
+  return static_cast<std::uint8_t>(
+      data_stripe_count +
+      (primary_index + parity_count - data_stripe_count + position * index_step) % parity_count);
+}
+
 // Bit n stands for data stripe n.
 using StripeMask = std::uint32_t;
 

@@ -162,6 +162,9 @@ struct EdgeStatus {
   std::vector<IndexUpdate> index_updates;  // They answer PlayerUpdate::index_requests.
   std::optional<MatchId> match;            // The current one. Set with `lease`, and with `ended`.
   bool is_outside_rollout = false;         // The admitted player should leave, and use the CDN.
+  // The edge could not replace a large loss of fog nodes, so the player should stay able to
+  // switch down at its latest keyframe.
+  bool should_hold_keyframes = false;
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track
@@ -224,6 +227,13 @@ struct TrackFeed {
   std::vector<StripeRequest> missing_stripes;
 };
 
+// What a fog node requests of one of its tracks, beyond its live stripes.
+struct FeedExtension {
+  TrackId track_id;
+  std::uint8_t secondary_count = 0;  // For each of FeedUpdate::stripe_indices.
+  SequenceNumber start_sequence;     // If set, the edge sends its chunks from this one on again.
+};
+
 struct TrackStatus {
   TrackId track_id;
   SequenceNumber latest_sequence;
@@ -244,6 +254,7 @@ struct FeedUpdate {
   std::uint32_t needed_count = 0;       // The slots that players rely on.
   std::uint32_t unreported_count = 0;   // The part of needed_count whose players reach no edge.
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count.
+  std::vector<FeedExtension> extensions;
 };
 
 struct FeedStatus {
@@ -456,6 +467,9 @@ struct SubscriptionUpdate {
   bool is_unreported = false;  // No edge has answered the player for the grace period.
   std::optional<IndexRequest> index_request;
   bool needs_receipt_serial = false;  // Another match has started since `receipt`.
+  // The first chunk of the stripes that this update adds, if it precedes the live one.
+  SequenceNumber start_sequence;
+  std::uint8_t secondary_count = 0;  // Further stripes within the slot; see get_secondary_index.
 };
 
 enum class SubscriptionState : std::uint8_t {
@@ -474,6 +488,8 @@ struct SubscriptionStatus {
   std::uint8_t session_id = 0;
   std::optional<ReceiptOffer> receipt_offer;
   std::vector<Bytes> index_records;  // Signed. They answer SubscriptionUpdate::index_request.
+  std::uint8_t secondary_limit =
+      0;  // The node grants SubscriptionUpdate::secondary_count up to it.
 };
 
 // From an edge to one of its clients, which returns it at once.

@@ -39,10 +39,11 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, start_age, takeover_age,
-                       index_updates, match, is_outside_rollout))
+                       index_updates, match, is_outside_rollout, should_hold_keyframes))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
+BOOST_DESCRIBE_STRUCT(FeedExtension, (), (track_id, secondary_count, start_sequence))
 BOOST_DESCRIBE_STRUCT(TrackStatus, (), (track_id, latest_sequence, stripe_rate, chunk_interval))
 BOOST_DESCRIBE_STRUCT(AudienceReport, (),
                       (edge_rate, fog_rate, admitted_rate, playing_rate, lowered_rate,
@@ -56,7 +57,7 @@ BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_i
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
                       (send_time, stripe_indices, resume_sequence, missing_stripes, track_id,
                        site_list, slot_count, other_tracks, needed_count, unreported_count,
-                       index_requests))
+                       index_requests, extensions))
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
@@ -97,10 +98,12 @@ BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
                        retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
-                       receipt, is_unreported, index_request, needs_receipt_serial))
+                       receipt, is_unreported, index_request, needs_receipt_serial, start_sequence,
+                       secondary_count))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
-                      (state, challenge, first_sequence, session_id, receipt_offer, index_records))
+                      (state, challenge, first_sequence, session_id, receipt_offer, index_records,
+                       secondary_limit))
 BOOST_DESCRIBE_STRUCT(ReceiptKey, (), (id, key))
 BOOST_DESCRIBE_STRUCT(Receipt, (), (key_id, serial, byte_count, match_tag, mac))
 BOOST_DESCRIBE_STRUCT(ReceiptOffer, (), (site_id, serial, proof, previous_byte_count))

@@ -371,6 +371,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);
   if (session.next_track != nullptr) status.next_track_id = session.next_track->id;
   if (session.is_home) {
+    status.should_hold_keyframes = context_.should_hold_keyframes;
     status.lease = session.lease_issuer.refresh_lease(
         context_.config, now, context_.server.get_peer(peer),
         session.needs_start || !session.is_streaming(), *status.admitted_track_id);
