@@ -17,6 +17,8 @@
 
 namespace fogrelay::inline wire {
 
+inline constexpr std::uint32_t default_server_weight = 100;
+
 // The order of the members is the format of a signed site list: only append.
 struct Site {
   std::uint32_t id = 0;  // Stable and unique. Sites with consecutive ids are neighbours.
@@ -25,6 +27,11 @@ struct Site {
   // All "HOST:PORT" texts of a service that has a host name or several addresses; otherwise empty.
   std::vector<std::string> edge_hosts;
   std::vector<std::string> scheduler_hosts;
+  // Set if this entry is a further edge and scheduler of that site, and serves the site's homes.
+  std::optional<std::uint32_t> parent_id;
+  // The capacities relative to those of other servers. Unset means default_server_weight.
+  std::optional<std::uint32_t> edge_weight;
+  std::optional<std::uint32_t> scheduler_weight;
 
   bool operator==(const Site&) const = default;
 };

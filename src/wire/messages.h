@@ -336,6 +336,8 @@ struct Heartbeat {
   std::uint16_t mapped_port = 0;      // If not 0, it replaces the port that the scheduler observes.
   bool sends_ice_checks = false;      // The node knows Introduction::ice_check.
   std::uint32_t ending_count = 0;     // Slots that it still serves until their players have moved.
+  std::vector<std::uint32_t> borrower_site_ids;  // The other schedulers that assign the node.
+  std::optional<std::uint32_t> lender_site_id;   // To a borrower: the node's own scheduler.
 };
 
 struct HeartbeatReply {
@@ -345,6 +347,7 @@ struct HeartbeatReply {
   bool is_suspended = false;  // Banned, revoked or excluded: the node hands its players over.
   Duration echoed_send_time{};
   std::optional<std::uint32_t> site_id;  // The node's site, if the prefix table has it.
+  bool ends_loans = false;  // From a borrower, its own loan. From the node's scheduler, all.
 };
 
 // Scheduler to a fog node behind a NAT: send a packet to this player to open the path.
@@ -393,6 +396,8 @@ struct Ticket {
   std::uint8_t stripe_index = 0;
   Duration node_time{};  // The send_time of the node's last heartbeat; dates the ticket.
   TrackId track_id;
+  // A node gives a holder one subscription for each stripe, so a new one replaces the previous one.
+  std::uint32_t holder_id = 0;
 };
 
 struct FogGrant {
@@ -418,12 +423,16 @@ struct Assignment {
   std::optional<std::uint32_t> site_id;        // The player's site, if the prefix table has it.
   std::vector<std::uint32_t> lender_site_ids;  // The schedulers to ask next. Set with is_last.
   std::optional<ReceiptKey> receipt_key;
+  Duration retry_after{};   // The player sends no further request for this long.
+  bool is_refused = false;  // The scheduler is overloaded, and has not looked for slots.
 };
 
 // The fog nodes of one address family and one Reachability that have a free slot.
 struct GroupSupply {
   std::uint32_t node_count = 0;
-  std::uint32_t free_count = 0;  // Of slots.
+  std::uint32_t free_count = 0;       // Of slots.
+  std::uint32_t lent_free_count = 0;  // The part of free_count at nodes that have a borrower.
+  std::uint32_t slot_count = 0;       // Of all nodes of the group.
 };
 
 // Scheduler to scheduler. A request has only request_time.
@@ -432,6 +441,27 @@ struct PoolReport {
   std::uint64_t slot_count = 0;
   std::uint64_t needed_count = 0;
   std::vector<GroupSupply> groups;  // IPv4, then IPv6; each in the order of Reachability.
+};
+
+struct IspDemand {
+  std::uint32_t isp_id = 0;
+  std::uint32_t slot_count = 0;
+};
+
+// Scheduler to scheduler: asks for at least node_count fog nodes, with slot_count free slots in
+// all.
+struct LoanRequest {
+  std::uint32_t borrower_site_id = 0;
+  std::uint32_t first_group = 0;  // Both are indices of PoolReport::groups, and inclusive.
+  std::uint32_t last_group = 0;
+  std::uint32_t node_count = 0;
+  std::uint32_t slot_count = 0;
+  std::vector<IspDemand> isp_demands;  // The parts of slot_count that should come from these ISPs.
+};
+
+// Scheduler to fog node: also register with this scheduler, which shares the node's free slots.
+struct LoanOrder {
+  std::uint32_t borrower_site_id = 0;
 };
 
 struct SourceReport {
@@ -537,7 +567,7 @@ using ControlMessage =
                  AssignmentRequest, Assignment, ReceiverReport, SubscriptionUpdate,
                  SubscriptionStatus, SiteListPage, DelayProbe, TrackSwitch, PoolReport,
                  StreamReport, ReceiptReport, ReceiptStatus, FinalReceipts, QuotaTransfer,
-                 FileRequest, FilePage>;
+                 FileRequest, FilePage, LoanRequest, LoanOrder>;
 
 template <typename... Messages>
 using PointerVariant = std::variant<const Messages*...>;

@@ -56,6 +56,7 @@ struct FinalReceipt {
   std::uint64_t node_id = 0;
   std::uint64_t proof = 0;  // Of the ReceiptOffer.
   Receipt receipt;
+  std::uint32_t site_id = 0;  // Of the ReceiptOffer. Another scheduler forwards the receipt.
 };
 
 // Player to scheduler: the last receipts of ended subscriptions, whose nodes may have failed.

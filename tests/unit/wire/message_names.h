@@ -71,10 +71,11 @@ BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,
-                       redeemed_serial, mapped_port, sends_ice_checks, ending_count))
+                       redeemed_serial, mapped_port, sends_ice_checks, ending_count,
+                       borrower_site_ids, lender_site_id))
 BOOST_DESCRIBE_STRUCT(HeartbeatReply, (),
                       (scheduler_time, stripe_indices, is_draining, is_suspended, echoed_send_time,
-                       site_id))
+                       site_id, ends_loans))
 BOOST_DESCRIBE_STRUCT(Introduction, (), (player_address, ice_check))
 BOOST_DESCRIBE_ENUM(SlotClaim, any, complete)
 BOOST_DESCRIBE_STRUCT(AssignmentRequest, (),
@@ -82,15 +83,20 @@ BOOST_DESCRIBE_STRUCT(AssignmentRequest, (),
                        held_stripe_indices, held_node_ids, excluded_node_ids, claim,
                        unreachable_mask, trial_mask, track_id, slot_discount, stream_index,
                        is_site_confirmed, is_repeated))
-BOOST_DESCRIBE_STRUCT(Ticket, (), (serial, stripe_index, node_time, track_id))
+BOOST_DESCRIBE_STRUCT(Ticket, (), (serial, stripe_index, node_time, track_id, holder_id))
 BOOST_DESCRIBE_STRUCT(FogGrant, (),
                       (node_id, address, ticket, key, is_revocable, path_class, introduction_token,
                        replaced_node_id, receipt))
 BOOST_DESCRIBE_STRUCT(Assignment, (),
                       (request_id, grants, is_last, grant_count, is_draining, site_id,
-                       lender_site_ids, receipt_key))
-BOOST_DESCRIBE_STRUCT(GroupSupply, (), (node_count, free_count))
+                       lender_site_ids, receipt_key, retry_after, is_refused))
+BOOST_DESCRIBE_STRUCT(GroupSupply, (), (node_count, free_count, lent_free_count, slot_count))
 BOOST_DESCRIBE_STRUCT(PoolReport, (), (request_time, slot_count, needed_count, groups))
+BOOST_DESCRIBE_STRUCT(IspDemand, (), (isp_id, slot_count))
+BOOST_DESCRIBE_STRUCT(LoanRequest, (),
+                      (borrower_site_id, first_group, last_group, node_count, slot_count,
+                       isp_demands))
+BOOST_DESCRIBE_STRUCT(LoanOrder, (), (borrower_site_id))
 BOOST_DESCRIBE_STRUCT(SourceReport, (),
                       (node_id, expected_count, lost_count, is_corrupt, byte_count, receipt,
                        has_failed))
@@ -110,7 +116,7 @@ BOOST_DESCRIBE_STRUCT(ReceiptOffer, (), (site_id, serial, proof, previous_byte_c
 BOOST_DESCRIBE_STRUCT(ReceiptReport, (), (receipts, first_serial, first_open_serial))
 BOOST_DESCRIBE_STRUCT(SerialRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ReceiptStatus, (), (stored_ranges, end_serial, proof_key))
-BOOST_DESCRIBE_STRUCT(FinalReceipt, (), (node_id, proof, receipt))
+BOOST_DESCRIBE_STRUCT(FinalReceipt, (), (node_id, proof, receipt, site_id))
 BOOST_DESCRIBE_STRUCT(FinalReceipts, (), (receipts))
 BOOST_DESCRIBE_STRUCT(FileRequest, (), (nonce, requester_site_id, owner_site_id, name, offset))
 BOOST_DESCRIBE_STRUCT(FilePage, (), (nonce, content_hash, bytes, is_last))
