@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -186,6 +187,30 @@ def test_restarted_packager_replaces_the_segments_of_its_previous_run(source, st
     assert_next_segments_equal(source, gateway, FFMPEG_TEMPLATES)
 
 
+class RetryingHandler(RecordingHandler):
+    """Each segment's first connection stays open without a byte, as after a lost TCP reset."""
+
+    def do_PUT(self):
+        if self.path.endswith(".m4s"):
+            connection = socket.create_connection(("127.0.0.1", self.server.origin_ports[0]))
+            self.server.stalled_connections.enter_context(connection)
+            fields = "Host: origin\r\nTransfer-Encoding: chunked\r\n"
+            connection.sendall(f"PUT /{KEY}{self.path} HTTP/1.1\r\n{fields}\r\n".encode())
+            time.sleep(0.1)  # For the origin to start reading that upload.
+        super().do_PUT()
+
+
+def test_retry_replaces_an_upload_whose_connection_stays_open(source, start_cluster):
+    source.origin_ports = find_free_ports(1)
+    cluster = start_receiver(start_cluster, source.origin_ports)
+    start_ffmpeg(source, source.url)
+    gateway = Gateway(cluster)
+    assert_next_segments_equal(source, gateway, FFMPEG_TEMPLATES, count=1)
+    with contextlib.ExitStack() as source.stalled_connections:
+        source.RequestHandlerClass = RetryingHandler
+        assert_next_segments_equal(source, gateway, FFMPEG_TEMPLATES, count=4)
+
+
 def test_uploads_need_the_key_and_status_names_each_refusal(start_cluster):
     (port,) = ports = find_free_ports(1)
     cluster = start_receiver(start_cluster, ports)
@@ -193,6 +218,7 @@ def test_uploads_need_the_key_and_status_names_each_refusal(start_cluster):
         assert send_request(port, method, path, b"<MPD/>")[0] == 403
     wait_until(lambda: "does not start with the input's key" in read_status(cluster), "the cause")
     assert send_request(port, "PUT", f"/{KEY}/hls/live.mpd", f"<MPD>{KEY}</MPD>")[0] == 400
+    assert send_request(port, "PUT", f"/{KEY}/hls/video", f"#EXTM3U\n/{KEY}/1.ts")[0] == 400
     wait_until(lambda: "the manifest contains the input's key" in read_status(cluster), "the cause")
     assert send_request(port, "PUT", f"/{KEY}/hls/live.mpd", b"<html/>")[0] == 200
     wait_until(lambda: "the root element is <html>" in read_status(cluster), "the cause")

@@ -13,9 +13,17 @@ namespace {
 
 constexpr std::size_t max_connection_count = 8 * max_source_track_count;
 constexpr Duration refusal_hold_duration = 10s;
+// After this time without a byte, a reader changes to another upload of the same path.
+constexpr Duration replacement_timeout = 300ms;
 constexpr const char* wrong_key_message = "the path does not start with the input's key";
 constexpr const char* disclosed_key_message =
     "the manifest contains the input's key, which viewers would read; use relative URLs";
+
+// A media playlist may have any name, and may start with a byte order mark.
+bool is_manifest(const UploadedObject& object) {
+  return is_manifest_path(object.path) ||
+         object.content.substr(0, 16).find("#EXTM3U") != std::string::npos;
+}
 
 http::HttpResponse create_refusal(unsigned status, std::string_view cause) {
   return {.status = status, .body = fmt::format("{}\n", cause)};
@@ -45,8 +53,7 @@ class PushReceiver::Upload final : public http::HttpUpload {
 
   http::HttpResponse finish() override {
     const std::scoped_lock lock{receiver_.mutex_};
-    if (is_manifest_path(object_->path) &&
-        object_->content.find(receiver_.url_.key) != std::string::npos) {
+    if (is_manifest(*object_) && object_->content.find(receiver_.url_.key) != std::string::npos) {
       receiver_.store_.remove_object(object_->path);
       receiver_.refusal_cause_ = disclosed_key_message;
       receiver_.refusal_time_ = posix::get_monotonic_time();
@@ -129,14 +136,27 @@ std::optional<std::string> PushReceiver::advance_transfer(Transfer& transfer) {
   if (!transfer.object) {
     if (std::optional<std::string> error = send_head(transfer)) return error;
   }
+  const TimePoint now = posix::get_monotonic_time();
   std::unique_lock lock{mutex_};
+  // A packager may repeat an upload while the origin still has the first connection.
+  if (const UploadedObject& object = *transfer.object;
+      object.state == UploadState::failed ||
+      (object.state == UploadState::open && transfer.position >= object.content.size() &&
+       now - transfer.progress_time > replacement_timeout)) {
+    if (UploadStore::ObjectPointer continuation = store_.find_continuation(object)) {
+      transfer.object = std::move(continuation);
+    } else if (store_.has_conflicting_successor(object)) {
+      return "a later upload has other bytes";
+    }
+  }
   const UploadState state = transfer.object->state;
   const std::string& content = transfer.object->content;
   const std::string bytes =
       content.substr(std::min<std::uint64_t>(transfer.position, content.size()),
                      transfer.end_offset - transfer.position);
+  transfer.object->is_read |=
+      state == UploadState::complete && transfer.position + bytes.size() >= content.size();
   lock.unlock();
-  const TimePoint now = posix::get_monotonic_time();
   if (!bytes.empty()) {
     transfer.position += bytes.size();
     transfer.progress_time = now;

@@ -13,6 +13,7 @@ namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration segment_retention = 60s;
+constexpr Duration max_track_skew = 1s;  // Between the uploads of one segment number.
 constexpr std::size_t max_total_size = std::size_t{1} << 30;
 constexpr std::size_t max_header_count = 256;
 constexpr std::string_view run_file_name = "run_id";
@@ -55,14 +56,11 @@ UploadStore::ObjectPointer UploadStore::start_upload(TimePoint now, const std::s
   auto object = std::make_shared<UploadedObject>(UploadedObject{path, now});
   // The previous version of these stays readable until the new one is complete.
   if (is_manifest_path(path) || headers_.contains(path)) return object;
-  // A restarted packager uploads its headers, and then reuses names. A reader must not get the
-  // previous run's segment for one that the packager has yet to upload.
   if (const ObjectPointer previous = find_object(path);
       previous && previous->state == UploadState::complete) {
-    std::erase_if(objects_, [&](const auto& entry) {
-      return entry.second->start_time < header_time_ && !is_manifest_path(entry.first);
-    });
+    remove_previous_run(previous->start_time);
   }
+  object->previous_version = find_object(path);
   objects_[path] = object;
   expiry_queue_.push_back(object);
   return object;
@@ -89,6 +87,41 @@ UploadStore::ObjectPointer UploadStore::find_object(const std::string& path) con
     if (const ObjectPointer* object = find_value(*objects, path)) return *object;
   }
   return nullptr;
+}
+
+UploadStore::ObjectPointer UploadStore::find_continuation(const UploadedObject& object) const {
+  // An open upload without bytes does not show that it equals an earlier one.
+  const bool accepts_earlier = object.state == UploadState::failed || !object.content.empty();
+  for (ObjectPointer version = find_object(object.path); version;
+       version = version->previous_version.lock()) {
+    if (version.get() == &object && !accepts_earlier) break;
+    if (version->state != UploadState::failed && version->content.starts_with(object.content) &&
+        (version->state == UploadState::complete ||
+         version->content.size() > object.content.size())) {
+      return version;
+    }
+  }
+  return nullptr;
+}
+
+bool UploadStore::has_conflicting_successor(const UploadedObject& object) const {
+  const ObjectPointer latest = find_object(object.path);
+  return latest && latest->state != UploadState::failed &&
+         !latest->content.starts_with(object.content) &&
+         !object.content.starts_with(latest->content);
+}
+
+// A restarted packager uploads its headers, and then reuses names. A reader must not get the
+// previous run's segment for one that the packager has yet to upload. After a reconnection, a
+// packager also repeats a header and a segment, so the other tracks' current segments stay.
+void UploadStore::remove_previous_run(TimePoint recurring_start_time) {
+  std::erase_if(objects_, [&](const auto& entry) {
+    const UploadedObject& object = *entry.second;
+    const bool is_current =
+        object.state == UploadState::open ||
+        (!object.is_read && object.start_time <= recurring_start_time + max_track_skew);
+    return object.start_time < header_time_ && !is_manifest_path(object.path) && !is_current;
+  });
 }
 
 std::filesystem::path UploadStore::get_file_path(const std::string& path) const {

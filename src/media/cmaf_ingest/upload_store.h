@@ -20,6 +20,8 @@ struct UploadedObject {
   TimePoint start_time = infinite_past;  // The default is for one of an earlier process.
   std::string content;
   UploadState state = UploadState::open;
+  bool is_read = false;                            // A reader has received it up to its last byte.
+  std::weak_ptr<UploadedObject> previous_version;  // Of a segment.
 };
 
 [[nodiscard]] bool is_manifest_path(std::string_view path);
@@ -40,8 +42,14 @@ class UploadStore {
   void remove_object(const std::string& path);
   // Returns nullptr if there is none. A segment is readable while it is being uploaded.
   [[nodiscard]] ObjectPointer find_object(const std::string& path) const;
+  // For an upload that has failed or stalls: another upload of its path that has the same bytes and
+  // further ones, or nullptr.
+  [[nodiscard]] ObjectPointer find_continuation(const UploadedObject& object) const;
+  // True if the latest upload of the path of `object` contradicts its bytes.
+  [[nodiscard]] bool has_conflicting_successor(const UploadedObject& object) const;
 
  private:
+  void remove_previous_run(TimePoint recurring_start_time);
   [[nodiscard]] std::filesystem::path get_file_path(const std::string& path) const;
   void add_header(const ObjectPointer& object);
   void check_run(const std::string& mpd);
