@@ -227,6 +227,32 @@ def test_waiting_viewer_is_redirected_to_the_overflow_url(command, start_cluster
     assert_source_frames(player.decode_frames(50), stream_path)
 
 
+def test_reopened_url_redirects_to_the_cdn_after_playback(command, start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, *SMALL_CLUSTER)
+    operator = Operator(cluster)
+    operator.send_control("set-overflow-url", "http://127.0.0.1:9/live.m3u8")
+    player = LocalPlayer(cluster, command)
+    player.start_decoder(10**6)
+    operator.send_control("set-rollout", 0)
+    wait_for_log(player.process, "waiting: ")
+    expected_response = (307, "http://127.0.0.1:9/live.m3u8")
+    wait_until(lambda: send_request(player.url) == expected_response, "the redirect", timeout_s=5)
+
+
+@pytest.mark.slow
+def test_return_from_the_cdn_damages_no_frame(command, start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, *SMALL_CLUSTER)
+    player = LocalPlayer(cluster, command)
+    decoder = player.start_decoder(10**6)
+    Operator(cluster).send_control("set-rollout", 0)
+    wait_for_log(player.process, "waiting: ")
+    time.sleep(2)  # The next session must start beyond the last played chunk.
+    Operator(cluster).send_control("set-rollout", 100)
+    frame_count = len(list_decoded_frames(decoder))
+    wait_until(lambda: len(list_decoded_frames(decoder)) > frame_count + 150, "150 frames")
+    assert set(list_decoded_frames(decoder)) <= set(hash_source_frames(stream_path))
+
+
 def test_malformed_requests_do_not_stop_the_player(command, start_cluster, stream_path):
     player = LocalPlayer(start_cluster("--input", stream_path, *SMALL_CLUSTER), command)
     decoder = player.start_decoder(100)

@@ -14,10 +14,14 @@ constexpr Duration flush_timeout = 2s;
 void FrameSource::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk) {
   const PlayedChunk& view = chunk.get_view();
   flush_time_ = now + flush_timeout;
-  // Other discontinuities are in the encoder's own bytes, where the timeline detects them.
-  const std::uint32_t previous_epoch = std::exchange(epoch_, view.sequence.get_epoch());
+  // Other discontinuities are in the encoder's own bytes, where the timeline detects them, or in
+  // a splicer's output, which has only whole frames.
+  const SequenceNumber previous = std::exchange(sequence_, view.sequence);
+  const bool follows_loss =
+      view.is_discontinuity && (sequence_.get_epoch() != previous.get_epoch() ||
+                                (!view.can_switch && sequence_ > previous.get_next()));
   restart_on_failure([&] {
-    if (chunk.follows_skip() || (view.is_discontinuity && epoch_ != previous_epoch)) {
+    if (chunk.follows_skip() || follows_loss) {
       if (view.follows_whole_frame) demuxer_.end_video_frame();
       timeline_.flush_frames();
       restart_at_random_access();

@@ -44,7 +44,7 @@ class FrameSource final : private containers::FrameSink {
   StreamCursor cursor_;
   containers::Timeline timeline_{*this};
   containers::TsDemuxer demuxer_{timeline_};
-  std::uint32_t epoch_ = 0;
+  SequenceNumber sequence_;  // Of the last chunk.
   TrackId track_id_;
   TimePoint flush_time_ = infinite_future;
   std::string last_error_;

@@ -86,7 +86,7 @@ void LocalOutput::handle_request(const http::HttpRequest& request,
                                  std::shared_ptr<http::HttpResponder> responder) {
   const TimePoint now = portable::get_monotonic_time();
   if (request.path == entry_path) {
-    entry_requests_.push_back({request, std::move(responder), now + entry_timeout});
+    entry_requests_.push_back({std::move(responder), now + entry_timeout});
     answer_requests(now);
   } else if (format_ == TrackFormat::cmaf) {
     cmaf_.handle_request(now, request, std::move(responder));
@@ -108,9 +108,7 @@ bool LocalOutput::try_answer_request(TimePoint now, const EntryRequest& entry) {
   const std::string& manifest_path = cmaf_.get_gateway().get_manifest_path();
   const std::string overflow_url = messages_.get_overflow_url(now).value_or("");
   if (format_ == TrackFormat::transport_stream) {
-    http::HttpRequest request = entry.request;
-    request.path = "/stream.m3u8";
-    hls_.handle_playlist_request(now, request, entry.responder);
+    hls_.handle_entry_request(now, entry.responder);
   } else if (!overflow_url.empty()) {
     entry.responder->send(create_redirect(overflow_url));
   } else if (cmaf_.get_gateway().has_manifest()) {

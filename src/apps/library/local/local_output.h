@@ -35,7 +35,6 @@ class LocalOutput {
  private:
   // A request for get_url() that waits for the stream's format.
   struct EntryRequest {
-    http::HttpRequest request;
     std::shared_ptr<http::HttpResponder> responder;
     TimePoint deadline;
   };

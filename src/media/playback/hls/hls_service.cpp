@@ -67,6 +67,14 @@ void HlsService::handle_playlist_request(TimePoint now, const http::HttpRequest&
   });
 }
 
+void HlsService::handle_entry_request(TimePoint now,
+                                      std::shared_ptr<http::HttpResponder> responder) {
+  block_request(now, std::move(responder), [this] {
+    if (admission_wait_) return get_overflow_redirect();
+    return playlist_.has_complete_segment() ? get_multivariant_playlist("hls/") : std::nullopt;
+  });
+}
+
 // The kind of playlist must not change for a client that is reloading it.
 bool HlsService::has_polling_client(TimePoint now) const {
   return now < last_reload_time_ + (3s * playlist_.get_target_duration());

@@ -39,6 +39,9 @@ class HlsService {
   // the main rendition's playlist.
   void handle_playlist_request(TimePoint now, const http::HttpRequest& request,
                                std::shared_ptr<http::HttpResponder> responder);
+  // Always the multivariant playlist. No client reloads that, so each request is from a new one,
+  // and is redirected while the viewer waits.
+  void handle_entry_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder);
   // `path` is relative to /hls/.
   void handle_media_request(TimePoint now, std::string_view path, const http::HttpRequest& request,
                             std::shared_ptr<http::HttpResponder> responder);
