@@ -1,7 +1,6 @@
 #include "apps/server/server_host.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -20,8 +19,10 @@
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
 #include "apps/server/track_ids.h"
+#include "apps/server/viewer_service.h"
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
+#include "drivers/posix/descriptor_limit.h"
 #include "drivers/posix/service.h"
 #include "drivers/posix/text_file.h"
 #include "drivers/posix/worker_pool.h"
@@ -31,14 +32,6 @@
 
 namespace fogrelay::server {
 namespace {
-
-// The soft limit is often 1,024, below an edge's TCP connection count.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void run_logged_service(posix::EventLoop& loop, Node& node) {
   loop.add_periodic_task(250ms, [&node, was_ready = false](TimePoint) mutable {
@@ -95,7 +88,7 @@ class ServerHost {
         directory_lock_(posix::lock_directory(options.state_directory)),
         loop_(options.loop_options),
         key_watcher_(keys, loop_, admin::AuditLog{options.state_directory, name}) {
-    raise_descriptor_limit();
+    posix::raise_descriptor_limit();
     loop_.stop_on_signals();
   }
 
@@ -306,6 +299,7 @@ void run_edge(EdgeFile file) {
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
+  ViewerService viewers{file, host.get_loop()};
   persist_stream_names(file.config, file.host.state_directory / "default-stream");
   persist_stream_index(file.config, file.host.state_directory);
   std::unique_ptr<edge::Edge> edge;
@@ -314,6 +308,7 @@ void run_edge(EdgeFile file) {
   host.get_loop().set_input_decoder(*edge);
   admin::AdminTarget target =
       create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
+  viewers.extend_target(target);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};
   records.extend_target(target);
   host.run_role(
@@ -339,7 +334,7 @@ void run_scheduler(SchedulerFile file) {
 }
 
 void run_packager(const PackagerFile& file) {
-  raise_descriptor_limit();
+  posix::raise_descriptor_limit();
   posix::EventLoop loop{{.bind_address = file.bind_address}};
   loop.stop_on_signals();
   KeyWatcher key_watcher{file.keys, loop};

@@ -205,6 +205,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       byte_counts[track != nullptr && track->stream != nullptr ? track->stream->name : ""] +=
           total - std::exchange(taken_byte_counts_[track_id], total);
     }
+    const std::uint64_t rehearsal_total = context_.queue.get_counters().rehearsal_byte_count;
+    if (const auto count = rehearsal_total - std::exchange(taken_rehearsal_count_, rehearsal_total))
+      byte_counts.emplace(rehearsal_match_name, count);
     return byte_counts;
   }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
@@ -531,6 +534,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   OverloadDetector overload_;
   std::set<std::uint64_t> revoked_nodes_;
   std::map<TrackId, std::uint64_t> taken_byte_counts_;
+  std::uint64_t taken_rehearsal_count_ = 0;
   bool is_draining_ = false;
   bool are_joins_frozen_ = false;
   std::uint32_t feed_count_ = 0;

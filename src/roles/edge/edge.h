@@ -24,6 +24,8 @@ struct PlayerSample {
   const EdgeStatus& status;
   // The edge has recently refused repairs, and only because of the player's downlink.
   bool are_refusals_due_to_downlink = false;
+  Address address;
+  std::string_view stream_name;  // Empty until the catalog has named it.
 };
 
 struct EdgeConfig : ServerConfig {
@@ -71,7 +73,7 @@ class Edge : public Node, public InputDecoder {
   virtual void set_rollout(double fraction) = 0;
   // Players of these streams are told that the match has ended, and are no longer served.
   virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
-  // The stripe data sent to players since the last call, by stream name.
+  // The stripe data sent to players since the last call, by stream name or rehearsal_match_name.
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> take_player_byte_counts() = 0;
   // A draining edge keeps serving, and asks its fog nodes and players to move.
   virtual void set_draining(bool is_draining) = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "policy/capacity.h"
+#include "wire/rehearsal.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::edge {
@@ -371,7 +372,9 @@ StripeMask EgressQueue::send_run(PeerIndex peer, StoredChunk& chunk, StripeRun r
   if (destination.role == PeerRole::viewer) {
     const std::size_t byte_count = count * chunk.get_stripe_size();
     counters_.player_byte_count += byte_count;
-    counters_.player_byte_counts[chunk.get_header().track_id] += byte_count;
+    (is_rehearsal_viewer(destination.id)
+         ? counters_.rehearsal_byte_count
+         : counters_.player_byte_counts[chunk.get_header().track_id]) += byte_count;
   }
   if (destination.role == PeerRole::fog) counters_.feed_wire_size += count * stripe_wire_size;
   batch_.add_stripes(destination, chunk, run, count * stripe_wire_size);

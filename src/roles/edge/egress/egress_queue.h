@@ -28,7 +28,8 @@ struct EgressCounters {
   std::uint64_t catch_up_count = 0;
   std::uint64_t expired_count = 0;
   std::uint64_t player_byte_count = 0;                  // Of stripe data.
-  std::map<TrackId, std::uint64_t> player_byte_counts;  // The same, by track.
+  std::map<TrackId, std::uint64_t> player_byte_counts;  // Of real viewers, by track.
+  std::uint64_t rehearsal_byte_count = 0;
   std::uint64_t feed_wire_size = 0;
 };
 

@@ -53,6 +53,7 @@ void PlayerService::handle_close(PeerIndex peer) {
   queue_.remove_player(peer);
   for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);
   announced_peers_.erase(peer);
+  real_queued_peers_.erase(peer);
   switcher_.remove_player(peer);
   sessions_.detach_session(peer);
 }
@@ -290,6 +291,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     queue_.remove_player(peer);
   } else {
     queue_.add_player(now, peer, update);
+    if (!update.is_queued_elsewhere && !is_rehearsal_viewer(context_.server.get_peer(peer).id))
+      real_queued_peers_.insert(peer);
     if (queue_.find_next_player(now) == peer) admit_player(now, peer);
   }
 
@@ -320,12 +323,14 @@ void PlayerService::report_sample(TimePoint now, PeerIndex peer, const PlayerUpd
   if (!context_.config.observe_player) return;
   const EdgeSession& session = sessions_.get_session(peer);
   const Peer& viewer = context_.server.get_peer(peer);
+  const auto* stream = session.track->stream;
   // A refusal causes a skip within the deadline, and the next update reports that.
   const TimePoint oldest_time = now - 3 * context_.settings.playout_deadline;
   context_.config.observe_player(
-      now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
-            session.downlink_refusal_time > oldest_time &&
-                session.capacity_refusal_time <= oldest_time});
+      now,
+      {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
+       session.downlink_refusal_time > oldest_time && session.capacity_refusal_time <= oldest_time,
+       viewer.address, stream != nullptr ? std::string_view{stream->name} : ""});
 }
 
 void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
@@ -426,8 +431,20 @@ void PlayerService::run_maintenance(TimePoint now) {
   renditions_.plan_switches(now, queue_.get_admissible_count());
   silent_count_ = sessions_.count_silent_players(now);
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
+  context_.rollout.set_real_viewer_waiting(now, is_real_viewer_waiting());
   join_classes_.measure_growth(now);
   playback_.advance_time(now);
+}
+
+bool PlayerService::is_real_viewer_waiting() {
+  // It stops at the first waiting viewer, so a long queue costs nothing.
+  while (!real_queued_peers_.empty()) {
+    const EdgeSession& session = sessions_.get_session(*real_queued_peers_.begin());
+    if (session.queue_position && session.track->has_live_stream())
+      return context_.ledger.get_budget(Demand::join).reason != BudgetReason::frozen;
+    real_queued_peers_.erase(real_queued_peers_.begin());
+  }
+  return false;
 }
 
 void PlayerService::admit_player(TimePoint now, PeerIndex peer) {

@@ -90,6 +90,8 @@ class PlayerService {
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void report_sample(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                      const EdgeStatus& status);
+  // True if a viewer that is not of a rehearsal waits for capacity.
+  [[nodiscard]] bool is_real_viewer_waiting();
   void admit_player(TimePoint now, PeerIndex peer);
   // True if an admission is void, provided that the player has not received it.
   [[nodiscard]] bool is_admission_stale(TimePoint now, PeerIndex peer);
@@ -111,6 +113,7 @@ class PlayerService {
   std::deque<std::pair<TimePoint, PacedStripes>> paced_stripes_;  // With their due times.
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
+  std::set<PeerIndex> real_queued_peers_;      // Not of a rehearsal. Some have left the queue.
   std::set<PeerIndex> announced_peers_;        // They may not have received their admission.
   std::map<TrackId, MatchId> served_matches_;  // To which the direct stripes of each track belong.
   TimePoint catch_up_end_time_;
