@@ -41,6 +41,9 @@ bench::BenchOptions create_options(const BenchArguments& arguments) {
   if (!options.sockets.hosts.empty() && options.run.mode == harness::RunMode::sim) {
     throw std::invalid_argument("--hosts needs --mode sockets");
   }
+  if (options.run.time_dilation != 1 && options.run.mode == harness::RunMode::sim) {
+    throw std::invalid_argument("--time-dilation needs --mode sockets");
+  }
   return options;
 }
 
@@ -124,6 +127,10 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command
       ->add_option("--bitrate-scale", run.bitrate_scale, "Multiplies every rate; packets stay full")
       ->check(CLI::Range(0.01, 1.0));
+  command
+      ->add_option("--time-dilation", run.time_dilation,
+                   "With --mode sockets, every clock runs this many times slower")
+      ->check(CLI::Range(1.0, 1000.0));
   command->add_option("--set", run.setting_assignments, "KEY=VALUE: overrides a system setting")
       ->allow_extra_args(false);
   command->add_option("--trace", run.trace_directory, "Writes the full record to this directory");

@@ -7,6 +7,7 @@
 
 #include "base/node.h"
 #include "base/stream/player_output.h"
+#include "roles/player/chunks/shared_chunk.h"
 #include "wire/catalog.h"
 #include "wire/cluster.h"
 #include "wire/coding/chunk.h"
@@ -34,6 +35,7 @@ struct PlayerHooks {
   std::function<void(ReceiverReport&)> edit_report;
   // The player sets it for its parts. Null selects ClusterInfo::origin_public_key.
   const TrustedKeys* trusted_keys = nullptr;
+  SharedChunkFinder find_shared_chunk = nullptr;
 };
 
 class Player : public Node {

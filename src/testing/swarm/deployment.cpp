@@ -27,7 +27,8 @@ std::uint32_t choose_thread_count(const harness::RunPlan& plan, HostIndex host_c
                                  : static_cast<double>(plan.world.get_nodes(Role::player).size()) *
                                        plan.get_scenario().stream.bitrate_kbps / 1000;
   const double load =
-      std::max(stream_mbps / stream_mbps_per_thread, plan.world.get_node_count() / 2500.0);
+      std::max(stream_mbps / stream_mbps_per_thread, plan.world.get_node_count() / 2500.0) /
+      plan.options.time_dilation;
   return static_cast<std::uint32_t>(std::clamp(
       std::ceil(load), 1.0, std::ceil(0.9 * static_cast<double>(harness::get_core_count()))));
 }

@@ -1,9 +1,7 @@
 #include "testing/swarm/gateway.h"
 
 #include <cmath>
-#include <thread>
 
-#include "drivers/posix/clock.h"
 #include "testing/swarm/bundle_socket.h"
 #include "testing/swarm/tunnel_format.h"
 
@@ -44,13 +42,12 @@ void run_gateway(const HostState& host) {
                                                get_next_hop(own_index, target, host_count));
   }
 
-  const TimePoint end_time = host.wait_for_launch() + host.plan.get_end_time().time_since_epoch();
+  const RunClock clock = host.wait_for_launch();
   const std::vector<harness::ShardIndex>& shard_indices = deployment.placement.shard_indices;
   const Duration gateway_step =
       std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
-  for (TimePoint now = posix::get_monotonic_time(); now < end_time;
-       now = posix::get_monotonic_time()) {
+  for (TimePoint now = clock.get_time(); now < host.plan.get_end_time(); now = clock.get_time()) {
     while (const std::size_t size = socket.receive_bundle(buffer)) {
       ByteView bundle{buffer.data(), size};
       while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, {})) {
@@ -59,10 +56,10 @@ void run_gateway(const HostState& host) {
             routes[shard_indices[packet->envelope.destination]],
             {packet->body - tunnel_header_size, tunnel_header_size + packet->body_size}, {});
       }
-      if (posix::get_monotonic_time() > now + gateway_step) break;
+      if (clock.get_time() > now + gateway_step) break;
     }
     socket.flush_bundles();
-    std::this_thread::sleep_for(now + gateway_step - posix::get_monotonic_time());
+    clock.sleep_until(now + gateway_step);
   }
 }
 

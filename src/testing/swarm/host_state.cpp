@@ -23,14 +23,14 @@ HostState::HostState(const harness::RunPlan& run_plan, const Deployment& run_dep
       bound_ports(deployment.get_shard_count()),
       progress(deployment.get_shard_count()) {}
 
-TimePoint HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const {
+RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const {
   bound_ports[shard] = port;
   return wait_for_launch();
 }
 
-TimePoint HostState::wait_for_launch() const {
+RunClock HostState::wait_for_launch() const {
   while (launch_time_us[0] == 0) std::this_thread::sleep_for(5ms);
-  return TimePoint{Duration{launch_time_us[0].load()}};
+  return {TimePoint{Duration{launch_time_us[0].load()}}, plan.options.time_dilation};
 }
 
 std::vector<Address> HostState::get_shard_addresses() const {

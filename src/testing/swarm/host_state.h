@@ -7,6 +7,7 @@
 
 #include "drivers/posix/file_descriptor.h"
 #include "testing/swarm/deployment.h"
+#include "testing/swarm/run_clock.h"
 
 namespace fogrelay::swarm {
 
@@ -37,9 +38,9 @@ struct HostState {
             std::filesystem::path directory);
 
   // Announces that a shard is built and listens on `port`, and waits for the supervisor to set the
-  // launch. Returns the launch on the monotonic clock.
-  [[nodiscard]] TimePoint wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const;
-  [[nodiscard]] TimePoint wait_for_launch() const;
+  // launch. Returns the clock that starts at the launch.
+  [[nodiscard]] RunClock wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const;
+  [[nodiscard]] RunClock wait_for_launch() const;
   // By shard, followed by this host's gateway if it has one. Valid after wait_for_launch.
   [[nodiscard]] std::vector<Address> get_shard_addresses() const;
   // Adds the calling thread's CPU time or, for a server, the process's, and the

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <ctime>
+#include <utility>
+
 #include "drivers/posix/event_loop.h"
 #include "testing/swarm/real_origin_backend.h"
 #include "testing/swarm/tunnel.h"
@@ -14,6 +18,18 @@ constexpr Duration max_slice = 2ms;
 constexpr Duration max_backlog = 200ms;  // Beyond it, datagrams are lost as from a full socket.
 constexpr double edge_mbps_per_send_thread = 750;
 constexpr int socket_buffer_size = 16 << 20;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000};
+}
+
+// Under time dilation one thread sends for several, and keeps that work off the charged thread.
+std::size_t count_send_threads(const harness::RunPlan& plan, harness::ShardIndex index) {
+  const double count = std::floor(plan.world.get_node(index).rate_mbps / edge_mbps_per_send_thread);
+  return static_cast<std::size_t>(std::ceil(count / plan.options.time_dilation));
+}
 
 // Gives each datagram of the role to the event loop, as a bundle of one record.
 class EventLoopTunnel final : public Tunnel {
@@ -39,15 +55,15 @@ class ServerProcess final : public Node {
         index_(index),
         loop_({.bind_address = host.deployment.shard_addresses[index],
                .socket_options = {socket_buffer_size, socket_buffer_size},
-               .send_thread_count = static_cast<std::size_t>(
-                   host.plan.world.get_node(index).rate_mbps / edge_mbps_per_send_thread)}),
+               .send_thread_count = count_send_threads(host.plan, index)}),
         tunnel_(host, index, loop_.get_network()),
         shard_(host.plan, host.deployment.placement,
                {index, server_step, tunnel_, host.progress[index], host.origin_ledger[0],
                 create_origin_backends()}) {}
 
   void run_to_end() {
-    launch_ = host_.wait_for_launch(index_, loop_.get_local_address().port).time_since_epoch();
+    clock_ = host_.wait_for_launch(index_, loop_.get_local_address().port);
+    cpu_time_ = get_thread_cpu_time();
     tunnel_.set_addresses(host_.get_shard_addresses());
     loop_.run_node(*this);
     host_.write_result(index_, shard_.finish_run());
@@ -60,7 +76,7 @@ class ServerProcess final : public Node {
   }
 
   void handle_timeout(TimePoint now) override {
-    const TimePoint time = std::min(now - launch_, host_.plan.get_end_time() - 1us);
+    const TimePoint time = std::min(clock_.to_harness_time(now), host_.plan.get_end_time() - 1us);
     // An overloaded role takes its backlog in slices, with its timeouts in between, as it would
     // from a socket. Otherwise its pacer would stop for as long as the backlog takes.
     const TimePoint end =
@@ -69,10 +85,12 @@ class ServerProcess final : public Node {
     backlog_ = time - end;
     if (backlog_ > 0us) shard_.wake_nodes(time);
     if (shard_.get_time() == host_.plan.get_end_time()) loop_.request_stop();
+    if (charges_cpu_time_) charge_cpu_time(time);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::max(shard_.get_time() + server_step, shard_.get_next_event_time()) + launch_;
+    return clock_.to_real_time(
+        std::max({shard_.get_time() + server_step, shard_.get_next_event_time(), idle_time_}));
   }
   // Datagrams are only queued until the next step, so they need not wake the process before it.
   [[nodiscard]] bool can_defer_input() const override {
@@ -83,6 +101,14 @@ class ServerProcess final : public Node {
   void collect_metrics(MetricSink& /*sink*/) const override {}
 
  private:
+  // The process does nothing more until the harness's clock has advanced by the CPU time that its
+  // thread has taken, so it is as fast as without dilation.
+  void charge_cpu_time(TimePoint start_time) {
+    const Duration previous_cpu_time = std::exchange(cpu_time_, get_thread_cpu_time());
+    idle_time_ = std::min(std::max(idle_time_, start_time) + (cpu_time_ - previous_cpu_time),
+                          host_.plan.get_end_time());
+  }
+
   harness::OriginHarness::Backends create_origin_backends() {
     harness::OriginHarness::Backends backends;
     if (host_.plan.world.get_node(index_).role != Role::origin) return backends;
@@ -98,7 +124,12 @@ class ServerProcess final : public Node {
 
   const HostState& host_;
   harness::ShardIndex index_;
-  Duration launch_{};
+  RunClock clock_;
+  // A server with a core count pays what the real program does; see harness::CpuBudget.
+  bool charges_cpu_time_ = host_.plan.options.time_dilation > 1 &&
+                           host_.plan.world.get_core_count(index_) == 0;
+  Duration cpu_time_{};
+  TimePoint idle_time_;
   Duration backlog_{};  // The age of the oldest packet that is due and not yet handled.
   posix::EventLoop loop_;
   EventLoopTunnel tunnel_;

@@ -114,10 +114,11 @@ void run_on_sockets(
                                     : posix::get_monotonic_time() + local_launch_delay;
   host.launch_time_us[0] = launch_time.time_since_epoch().count();
 
+  const RunClock clock = host.wait_for_launch();
   TimePoint progress_time = plan.to_harness_time(0s);
   while (!poll_children()) {
     std::this_thread::sleep_for(poll_interval);
-    const TimePoint now{posix::get_monotonic_time() - launch_time};
+    const TimePoint now = clock.get_time();
     if (now >= progress_time + poll_interval && progress_time <= plan.get_end_time()) {
       harness::print_progress(plan, progress_time, host.progress);
       progress_time += 1s;

@@ -6,7 +6,6 @@
 
 #include <thread>
 
-#include "drivers/posix/clock.h"
 #include "drivers/posix/process_group.h"
 #include "testing/harness/run/heap.h"
 #include "testing/swarm/bundle_socket.h"
@@ -86,11 +85,13 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
   if (!nodes.empty() && plan.world.get_node(nodes.front()).role == Role::player)
     setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + player_nice_increment);
   // The first access to a page costs up to 20 us in a virtual machine, and growing a heap blocks
-  // the page faults of every thread. So the heap is made resident before the launch.
+  // the page faults of every thread. So the heap is made resident before the launch, unless
+  // time dilation shortens those delays.
+  const bool is_dilated = plan.options.time_dilation > 1;
   const std::size_t heap_size =
       heap_size_per_shard +
       (plan.options.has_payloads ? heap_size_per_node : heap_size_per_probe) * nodes.size();
-  harness::reserve_heap(heap_size, heap_size);
+  harness::reserve_heap(heap_size, is_dilated ? 0 : heap_size);
   BundlingTunnel tunnel(host, index);
   harness::Shard shard(
       plan, host.deployment.placement,
@@ -99,21 +100,21 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
        .carrier = tunnel,
        .progress = host.progress[index],
        .origin_ledger = host.origin_ledger[0],
-       .max_batch_duration = host.deployment.is_distributed() ? 0ms : max_batch_duration});
-  const Duration launch =
-      host.wait_for_launch(index, tunnel.get_socket().get_port()).time_since_epoch();
+       .max_batch_duration =
+           host.deployment.is_distributed() && !is_dilated ? 0ms : max_batch_duration});
+  const RunClock clock = host.wait_for_launch(index, tunnel.get_socket().get_port());
   tunnel.set_addresses(host.get_shard_addresses());
 
   Duration worst_lateness{};
   while (shard.get_time() < plan.get_end_time()) {
     const TimePoint start = shard.get_time();
     const TimePoint end = std::min(start + step, plan.get_end_time());
-    std::this_thread::sleep_for(end - (posix::get_monotonic_time() - launch));
+    clock.sleep_until(end);
     tunnel.receive_bundles(shard);
     const std::size_t packet_count = shard.advance_to(end);
     tunnel.get_socket().flush_bundles();
     // Every packet of the step counts with the lateness of the earliest possible one.
-    const Duration lateness = posix::get_monotonic_time() - launch - start;
+    const Duration lateness = clock.get_time() - start;
     shard.get_recorder().record_lateness(lateness, packet_count + 1);
     worst_lateness = std::max(worst_lateness, lateness);
     if (start.time_since_epoch() / 1s != end.time_since_epoch() / 1s) {

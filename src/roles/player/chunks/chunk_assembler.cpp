@@ -271,6 +271,9 @@ PendingChunk& ChunkAssembler::get_chunk(TimePoint now, SequenceNumber sequence) 
     unused_nodes_.pop_back();
   }
   entry->second.known_time = now;
+  if (hooks_.find_shared_chunk != nullptr)
+    entry->second.stripes.set_shared_chunk(
+        hooks_.find_shared_chunk(stream_.get_track_id(), sequence));
   return entry->second;
 }
 
@@ -293,7 +296,6 @@ void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) 
 
 void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk) {
   if (chunk.needs_audit()) return;
-  chunk.sealed_chunk.swap(get_spare_buffer());
   if (verify_stripes(sequence, chunk)) return;
   ++counters_.corrupt_count;
   chunk.audit_state = AuditState::pending;
@@ -304,14 +306,26 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
 }
 
 bool ChunkAssembler::verify_stripes(SequenceNumber sequence, PendingChunk& chunk) {
-  if (!chunk.stripes.decode_chunk(chunk.sealed_chunk)) return false;
-  const std::optional<ChunkHeader> header = parse_chunk_header(chunk.sealed_chunk);
-  if (!header || header->sequence != sequence || header->track_id != stream_.get_track_id() ||
-      !hooks_.verify_chunk(chunk.sealed_chunk,
-                           hooks_.trusted_keys != nullptr
-                               ? hooks_.trusted_keys->get_chunk_key(header->key_id)
-                               : cluster_.origin_public_key)) {
-    return false;
+  const auto get_public_key = [&](const ChunkHeader& header) -> Key256 {
+    return hooks_.trusted_keys != nullptr ? hooks_.trusted_keys->get_chunk_key(header.key_id)
+                                          : cluster_.origin_public_key;
+  };
+  const std::shared_ptr<SharedChunk>& shared_chunk = chunk.stripes.get_shared_chunk();
+  std::optional<ChunkHeader> header;
+  if (const ChunkHeader* shared_header = chunk.stripes.find_shared_header();
+      shared_header != nullptr &&
+      shared_chunk->get_public_key() == get_public_key(*shared_header)) {
+    header = *shared_header;
+    chunk.shared_chunk = shared_chunk;
+  } else {
+    if (chunk.sealed_chunk.empty()) chunk.sealed_chunk.swap(get_spare_buffer());
+    if (!chunk.stripes.decode_chunk(chunk.sealed_chunk)) return false;
+    header = parse_chunk_header(chunk.sealed_chunk);
+    if (!header || header->sequence != sequence || header->track_id != stream_.get_track_id() ||
+        !hooks_.verify_chunk(chunk.sealed_chunk, get_public_key(*header))) {
+      return false;
+    }
+    if (shared_chunk) shared_chunk->set_verified_chunk(chunk.sealed_chunk, get_public_key(*header));
   }
   chunk.header = header;
   stream_.add_verified_chunk(*header);
@@ -431,8 +445,10 @@ bool ChunkAssembler::awaits_epoch_start(TimePoint now) {
 bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
   if (is_suspended_) return false;
   const ContentKey* key = stream_.find_key(header.key_id);
+  if (key == nullptr) return false;
   thread_local Bytes buffer;
-  const auto content = key == nullptr ? std::nullopt : open_chunk(chunk.sealed_chunk, *key, buffer);
+  const auto content = chunk.shared_chunk ? chunk.shared_chunk->open_content(*key)
+                                          : open_chunk(chunk.sealed_chunk, *key, buffer);
   if (!content) return false;
 
   const Duration delay =

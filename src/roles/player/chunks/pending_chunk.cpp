@@ -17,10 +17,12 @@ bool StripeBuffer::add_stripe(std::uint8_t index, ByteView data, StripeSender se
   if (indices_[index] || entries_.size() == max_stripe_count || data_.size() > max_data_size) {
     return false;
   }
-  if (data_.empty()) data_.reserve(data.size() * data_stripe_count);
+  const bool is_shared = shared_chunk_ && shared_chunk_->share_stripe(index, data);
   indices_.set(index);
-  entries_.push_back({index, static_cast<std::uint16_t>(data.size()),
+  entries_.push_back({index, is_shared, static_cast<std::uint16_t>(data.size()),
                       static_cast<std::uint32_t>(data_.size()), sender});
+  if (is_shared) return true;
+  if (data_.empty()) data_.reserve(data.size() * data_stripe_count);
   data_.insert(data_.end(), data.begin(), data.end());
   return true;
 }
@@ -37,13 +39,19 @@ void StripeBuffer::copy_all_stripes(const StripeBuffer& source) {
     add_stripe(entry.index, source.get_data(entry), entry.sender);
 }
 
+const ChunkHeader* StripeBuffer::find_shared_header() const {
+  const bool is_all_shared = shared_chunk_ && entries_.size() >= data_stripe_count &&
+                             std::ranges::all_of(entries_, &Entry::is_shared);
+  return is_all_shared ? shared_chunk_->find_header(indices_) : nullptr;
+}
+
 bool StripeBuffer::decode_chunk(Bytes& sealed_chunk) const {
   std::array<IndexedStripe, data_stripe_count> stripes{};
   const std::size_t size = entries_.front().size;
   for (std::size_t position = 0; position < data_stripe_count; ++position) {
     const Entry& entry = entries_[position];
     if (entry.size != size) return false;
-    stripes[position] = {.index = entry.index, .data = &data_[entry.offset]};
+    stripes[position] = {.index = entry.index, .data = get_data(entry).data()};
   }
   sealed_chunk.resize(size * data_stripe_count);
   decode_stripes(stripes, sealed_chunk);
@@ -106,6 +114,7 @@ void StripeBuffer::clear_stripes() {
   indices_.reset();
   entries_.clear();
   data_.clear();
+  shared_chunk_.reset();
 }
 
 std::vector<std::uint64_t> StripeBuffer::list_fog_nodes() const {

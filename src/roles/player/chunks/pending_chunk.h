@@ -1,19 +1,17 @@
 // One chunk that a player is assembling.
 #pragma once
 
-#include <bitset>
 #include <optional>
 #include <string_view>
 #include <vector>
 
 #include "base/stripes.h"
 #include "roles/player/chunks/deadline_estimator.h"
+#include "roles/player/chunks/shared_chunk.h"
 #include "transport/server_set.h"
 #include "wire/coding/chunk.h"
 
 namespace fogrelay::player {
-
-using StripeSet = std::bitset<stripe_index_count>;
 
 inline StripeMask get_data_mask(const StripeSet& stripes) {
   return static_cast<StripeMask>((stripes & StripeSet{all_data_stripes_mask}).to_ulong());
@@ -32,6 +30,13 @@ using StripeSender = std::optional<std::uint64_t>;
 // The stripes of a chunk, until they rebuild it.
 class StripeBuffer {
  public:
+  // Stripes that equal those of `chunk` are not copied. Call it before the first stripe.
+  void set_shared_chunk(std::shared_ptr<SharedChunk> chunk) { shared_chunk_ = std::move(chunk); }
+  [[nodiscard]] const std::shared_ptr<SharedChunk>& get_shared_chunk() const {
+    return shared_chunk_;
+  }
+  // Returns null unless decode_chunk would return the verified chunk of get_shared_chunk.
+  [[nodiscard]] const ChunkHeader* find_shared_header() const;
   // Returns false, with no effect, for a duplicate.
   bool add_stripe(std::uint8_t index, ByteView data, StripeSender sender);
   // Adds the stripes that `sender` has contributed to `source`, until there are 20.
@@ -56,17 +61,20 @@ class StripeBuffer {
  private:
   struct Entry {
     std::uint8_t index = 0;
+    bool is_shared = false;
     std::uint16_t size = 0;
     std::uint32_t offset = 0;
     StripeSender sender;
   };
   [[nodiscard]] ByteView get_data(const Entry& entry) const {
+    if (entry.is_shared) return shared_chunk_->get_stripe(entry.index);
     return ByteView{data_}.subspan(entry.offset, entry.size);
   }
 
   StripeSet indices_;
   std::vector<Entry> entries_;
   Bytes data_;
+  std::shared_ptr<SharedChunk> shared_chunk_;
 };
 
 struct OutstandingRepair {
@@ -137,6 +145,7 @@ struct PendingChunk {
   StripeBuffer suspect_stripes;
   std::optional<ChunkHeader> header;  // Set once verified.
   Bytes sealed_chunk;
+  std::shared_ptr<SharedChunk> shared_chunk;  // If set, its verified chunk replaces sealed_chunk.
   AuditState audit_state = AuditState::none;
   std::optional<TimePoint> audit_retry_time;
 

@@ -10,6 +10,7 @@
 #include "drivers/tokens/viewer_token.h"
 #include "policy/supply_model.h"
 #include "testing/harness/host/cpu_budget.h"
+#include "testing/harness/host/shared_chunks.h"
 #include "testing/harness/world/fast_random.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
@@ -194,6 +195,11 @@ player::PlayerConfig create_player_config(const RunPlan& plan, Incarnation incar
 player::PlayerHooks create_player_hooks(const RunPlan& plan) {
   player::PlayerHooks hooks;
   if (plan.options.mode == RunMode::sim) hooks.verify_chunk = verify_chunk_once;
+  // The other players still test the decoder with their own combinations of stripes.
+  constexpr std::uint32_t unshared_player_interval = 64;
+  thread_local std::uint32_t player_count = 0;
+  if (plan.options.time_dilation > 1 && player_count++ % unshared_player_interval != 0)
+    hooks.find_shared_chunk = find_shared_chunk;
   return hooks;
 }
 

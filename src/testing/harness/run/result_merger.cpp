@@ -87,6 +87,8 @@ checker::Report ResultMerger::build_report() {
   Json document = Json::parse(report.json);
   document["edge"]["requests_per_viewer_s"] = describe_edge_requests(
       total_.histograms[std::string{edge_request_key}], document["timeline"]);
+  if (plan_.options.mode == RunMode::sockets)
+    document["time_dilation"] = plan_.options.time_dilation;
   document["settings"] = plan_.options.setting_assignments;
   document["fog_quality"] = describe_fog_quality(plan_, total_);
   append_totals(document["harness"], total_.counters);

@@ -19,6 +19,7 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;  // Replaces the scenario's.
   double scale = 1;
   double bitrate_scale = 1;
+  double time_dilation = 1;  // RunMode::sockets: real seconds for each second of the scenario.
   // False: the stream is a few bytes per second at an unchanged declared rate, and each player is a
   // JoinProbe. It measures the control plane at sizes whose data plane no test cluster can carry.
   bool has_payloads = true;
