@@ -87,7 +87,7 @@ ReceiptStatus DeliveryLedger::handle_report(TimePoint now, Duration wall_time,
 
 void DeliveryLedger::handle_final_receipts(TimePoint now, Duration wall_time,
                                            const FinalReceipts& receipts) {
-  for (const auto& [node_id, proof, receipt] : receipts.receipts) {
+  for (const auto& [node_id, proof, receipt, site_id] : receipts.receipts) {
     // Without the proof, a player could use up the serials of a node's other subscribers.
     if (proof != compute_serial_proof(derive_proof_key(node_id), receipt.serial)) {
       ++invalid_receipt_count_;
