@@ -43,13 +43,12 @@ class NodeProxy : public Node, public Network {
   }
   void send_from_alternate_port(const Address& destination, ByteView datagram) override {
     // A browser accepts nothing outside its connections.
-    if (destination.transport != Transport::webrtc) {
+    if (!destination.is_browser()) {
       network_.send_from_alternate_port(destination, datagram);
     }
   }
   [[nodiscard]] std::size_t get_datagram_limit(const Address& destination) const override {
-    return network_.get_datagram_limit(destination) -
-           (destination.transport == Transport::webrtc ? srtp_overhead : 0);
+    return network_.get_datagram_limit(destination) - destination.get_browser_overhead();
   }
   [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
     return network_.get_send_progress();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/address.h"
 #include "base/settings.h"
 #include "transport/subscription_packet.h"
 
@@ -24,16 +25,20 @@ inline constexpr std::size_t gcm_surcharge = 6;
 
 // For one subscription. Both rates are in wire bytes per second, and 0 while there is no stream.
 [[nodiscard]] inline double get_browser_surcharge(const Settings& settings, double stripe_rate,
-                                                  Duration chunk_interval) {
-  if (stripe_rate <= 0) return 0;
+                                                  Duration chunk_interval,
+                                                  Transport transport = Transport::webrtc) {
+  const Address browser{.transport = transport};
+  if (stripe_rate <= 0 || !browser.is_browser()) return 0;
   const double packet_rate = std::max(stripe_rate / settings.max_packet_size,
                                       1 / to_seconds(std::max<Duration>(chunk_interval, 1ms)));
-  const double header_saving = settings.datagrams_per_stripe == 1 ? mean_header_saving : 0;
+  const double header_saving =
+      transport == Transport::webrtc && settings.datagrams_per_stripe == 1 ? mean_header_saving : 0;
   const double control_rate =
       sctp_acknowledgement_size / to_seconds(subscription_renewal_interval) +
       consent_response_size / to_seconds(consent_interval);
-  // The pacer charges srtp_overhead in full, and the driver spends the saving on its own packets.
-  return packet_rate * srtp_overhead + std::max(0.0, control_rate - packet_rate * header_saving);
+  // The pacer charges the overhead in full, and the driver spends the saving on its own packets.
+  return packet_rate * static_cast<double>(browser.get_browser_overhead()) +
+         std::max(0.0, control_rate - packet_rate * header_saving);
 }
 
 }  // namespace fogrelay::inline policy

@@ -15,10 +15,12 @@ constexpr ByteRate feed_control_rate{280};
 constexpr ByteRate player_control_rate{105};
 
 double get_path_weight(const Supply& supply, ViewerPath path) {
-  if (path == ViewerPath::browser) {
+  if (path == ViewerPath::browser || path == ViewerPath::data_channel) {
+    const auto transport =
+        path == ViewerPath::browser ? Transport::webrtc : Transport::data_channel;
     const StripeCost cost = get_planned_cost(supply, supply.bitrate_kbps);
     const double rate = cost.rate.bytes_per_second;
-    return 1 + get_browser_surcharge(supply.settings, rate, cost.chunk_interval) / rate;
+    return 1 + get_browser_surcharge(supply.settings, rate, cost.chunk_interval, transport) / rate;
   }
   Address address = Address::from_ipv4(0, 0);
   if (path == ViewerPath::tcp) address.transport = Transport::tcp;

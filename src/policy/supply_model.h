@@ -19,7 +19,7 @@ struct FogClass {
   double pool_ratio = 1;  // Of the upload of the nodes' pool to that of the mean pool.
 };
 
-enum class ViewerPath : std::uint8_t { native, browser, edge_only, tcp };
+enum class ViewerPath : std::uint8_t { native, browser, data_channel, edge_only, tcp };
 
 // Viewers that are alike, and join at a constant rate.
 struct ViewerClass {
@@ -31,7 +31,7 @@ struct ViewerClass {
   double join_start = 0;         // These two are fractions of Supply::join_duration.
   double join_end = 1;
 
-  [[nodiscard]] bool uses_fog() const { return path <= ViewerPath::browser; }
+  [[nodiscard]] bool uses_fog() const { return path <= ViewerPath::data_channel; }
 };
 
 struct Supply {

@@ -21,9 +21,9 @@ struct Path {
   // The driver can send on it from Network::send_in_background.
   [[nodiscard]] bool can_send_in_background() const { return address.transport != Transport::tcp; }
   // The peer opens a socket for each destination, so this port does not lead to the others.
-  [[nodiscard]] bool has_socket_per_peer() const { return address.transport == Transport::webrtc; }
+  [[nodiscard]] bool has_socket_per_peer() const { return address.is_browser(); }
   // The driver's handshake has proved the address.
-  [[nodiscard]] bool is_validated() const { return address.transport == Transport::webrtc; }
+  [[nodiscard]] bool is_validated() const { return address.is_browser(); }
   // Per datagram.
   [[nodiscard]] std::size_t get_wire_overhead() const { return address.get_wire_overhead(); }
   // A sender splits or shortens a list that would make its message larger.

@@ -1,5 +1,6 @@
 // Feeds a sequence of arbitrary datagrams, each after its size, to the WebRTC parsers.
 #include "base/node.h"
+#include "drivers/webrtc/data_channel_sender.h"
 #include "drivers/webrtc/dtls_handshake.h"
 #include "drivers/webrtc/sctp_receiver.h"
 #include "drivers/webrtc/stun.h"
@@ -12,6 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::optional<DtlsHandshake> handshake;
   RecordCipher cipher{{}, {}};
   SctpReceiver receiver;
+  DataChannelSender sender{cipher, 0};
+  Bytes record_buffer(max_datagram_size);
   RtpPayloadEncoder encoder;
   RtpPayloadDecoder paired_decoder;
   RtpPayloadDecoder decoder;
@@ -23,6 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!handshake) handshake = DtlsHandshake::answer_hello({.bytes = datagram}, {}, true);
     if (handshake && handshake->get_hello_flight().size() > max_hello_flight_size) __builtin_trap();
     (void)decoder.decode_payload(0, datagram);
+    (void)sender.write_message(datagram, record_buffer);
+    (void)sender.handle_packet(datagram);
     for (const Bytes& message : receiver.handle_packet(datagram).messages) {
       if (message.empty() || message.size() > max_datagram_size) __builtin_trap();
     }

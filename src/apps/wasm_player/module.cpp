@@ -27,7 +27,7 @@ void post_message(const nlohmann::json& message, ByteView bytes) {
   post_to_page(text.data(), text.size(), bytes.data(), bytes.size());
 }
 
-// The caller fills the result, and then calls one of the next two functions.
+// The caller fills the result, and then calls one of the next three functions.
 [[clang::export_name("allocateInput")]] std::uint8_t* allocate_input(std::size_t size) {
   input_buffer.resize(size);
   return input_buffer.data();
@@ -49,10 +49,28 @@ void post_message(const nlohmann::json& message, ByteView bytes) {
   });
 }
 
-[[clang::export_name("handleNetworkMessage")]] double handle_network_message(
-    double now_ms, wasm::ConnectionId id, std::uint32_t rtp_timestamp) {
+// A negative `rtp_timestamp` means that the input is no RTP payload.
+[[clang::export_name("handleNetworkMessage")]] double handle_network_message(double now_ms,
+                                                                             wasm::ConnectionId id,
+                                                                             double rtp_timestamp) {
+  const auto timestamp =
+      rtp_timestamp < 0 ? std::nullopt : std::optional{static_cast<std::uint32_t>(rtp_timestamp)};
   return run_operation(now_ms, [&](TimePoint) {
-    if (session) session->handle_network_message(id, rtp_timestamp, input_buffer);
+    if (session) session->handle_network_message(id, timestamp, input_buffer);
+  });
+}
+
+// For a service. The input is the source as "IP:PORT", followed by the datagram.
+[[clang::export_name("handleDatagram")]] double handle_datagram(double now_ms,
+                                                                std::size_t address_size,
+                                                                bool is_tcp) {
+  return run_operation(now_ms, [&](TimePoint) {
+    const ByteView input = input_buffer;
+    std::optional<Address> source = parse_address(to_string_view(input.first(address_size)));
+    const ByteView datagram = input.subspan(address_size);
+    if (!session || !source || datagram.empty() || datagram.size() > max_datagram_size) return;
+    source->transport = is_tcp ? Transport::tcp : Transport::udp;
+    session->handle_datagram(*source, datagram);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "media/containers/codec_backend.h"
+#include "media/containers/ts/video_headers.h"
 
 namespace fogrelay::wasm_player {
 namespace {
@@ -65,7 +66,18 @@ void PageOutput::play_chunk(const PlayedChunk& chunk) {
   splicer_.add_chunk(chunk);
 }
 
+void PageOutput::restart_output() {
+  cursor_ ? cursor_->restart_at_random_access() : segment_writer_.restart_output();
+}
+
 void PageOutput::remux_chunk(const PlayedChunk& chunk) {
+  if (cursor_) {
+    // In a ladder, the splicer inserts the preamble.
+    if (std::exchange(follows_skip_, false) && !chunk.can_switch) cursor_->handle_skip();
+    return post_message(
+        {{"type", "streamData"}},
+        cursor_->select_bytes(chunk, containers::has_parameter_sets(chunk.preamble)));
+  }
   frame_source_.add_chunk(now_, now_.time_since_epoch(),
                           playback::OwnedChunk(chunk, std::exchange(follows_skip_, false)));
   segment_writer_.flush_frames();

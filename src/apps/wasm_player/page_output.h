@@ -3,6 +3,7 @@
 
 #include "apps/wasm_player/page_cues.h"
 #include "apps/wasm_player/page_host.h"
+#include "base/stream/stream_cursor.h"
 #include "media/containers/splice/rendition_splicer.h"
 #include "media/playback/frame_source.h"
 #include "media/playback/viewer_messages.h"
@@ -23,6 +24,9 @@ class PageOutput final : public PlayerOutput {
   void set_cdn_fallback(playback::CdnFallback fallback) {
     messages_.set_cdn_fallback(std::move(fallback));
   }
+  // Outputs MPEG-TS instead of segments. Call it before the first chunk.
+  void select_transport_stream() { cursor_.emplace(); }
+  void restart_output();                        // At the next keyframe.
   void set_time(TimePoint now) { now_ = now; }  // For all following calls.
   void handle_timeout();                        // Call it several times a second.
   [[nodiscard]] nlohmann::json describe_status() const;
@@ -41,6 +45,7 @@ class PageOutput final : public PlayerOutput {
   PageCues cues_;
   playback::FrameSource frame_source_;
   containers::RenditionSplicer splicer_;
+  std::optional<StreamCursor> cursor_;
   bool follows_skip_ = false;
 };
 

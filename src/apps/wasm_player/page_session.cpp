@@ -72,10 +72,7 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
       status_time_(now),
       description_(std::make_shared<wasm::ClusterDescription>(
           wasm::parse_cluster_description(options.at("cluster").get<std::string>()))),
-      network_(*this,
-               [this](const Address& source, ByteView datagram) {
-                 player_->handle_datagram(now_, source, datagram);
-               }),
+      network_(*this, std::bind_front(&PageSession::handle_datagram, this)),
       output_(list_edge_names(description_->cluster)) {
   player::PlayerConfig config;
   config.cluster = {description_, &description_->cluster};
@@ -97,7 +94,10 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
   set_decodable_audio(options.at("audioCodecs"));
   if (options.at("usesRawMpegAudio")) output_.get_segment_writer().enable_raw_mpeg_audio();
   network_.set_time(now);
-  player_ = player::create_player(std::move(config), network_, output_, now);
+  const bool is_service = options.value("isService", false);
+  if (is_service) output_.select_transport_stream();
+  Network& network = is_service ? static_cast<Network&>(host_network_) : network_;
+  player_ = player::create_player(std::move(config), network, output_, now);
 }
 
 void PageSession::advance_time(TimePoint now) {
@@ -127,7 +127,7 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
   } else if (type == "selectAudio") {
     output_.get_segment_writer().select_audio_track(message.at("index"));
   } else if (type == "restartMedia") {
-    output_.get_segment_writer().restart_output();
+    output_.restart_output();
   }
 }
 

@@ -1,6 +1,7 @@
-// One player in a browser's worker.
+// One player in a browser's worker, or in a Node.js service.
 #pragma once
 
+#include "apps/wasm_player/host_network.h"
 #include "apps/wasm_player/page_output.h"
 #include "base/pause_detector.h"
 #include "drivers/wasm/browser_network.h"
@@ -14,10 +15,14 @@ class PageSession final : private wasm::ConnectionHost {
   // `options` is the message "start". Throws std::exception if it is invalid.
   PageSession(TimePoint now, const nlohmann::json& options);
 
-  void advance_time(TimePoint now);  // Precedes each of the next three calls.
+  void advance_time(TimePoint now);  // Precedes each of the next four calls.
   void handle_page_message(const nlohmann::json& message);
-  void handle_network_message(wasm::ConnectionId id, std::uint32_t rtp_timestamp, ByteView bytes) {
+  void handle_network_message(wasm::ConnectionId id, std::optional<std::uint32_t> rtp_timestamp,
+                              ByteView bytes) {
     network_.handle_message(id, rtp_timestamp, bytes);
+  }
+  void handle_datagram(const Address& source, ByteView datagram) {
+    player_->handle_datagram(now_, source, datagram);
   }
   void handle_timeout();
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -39,6 +44,7 @@ class PageSession final : private wasm::ConnectionHost {
   std::string stream_name_error_;
   bool has_unknown_host_ = false;  // Since the last status.
   wasm::BrowserNetwork network_;
+  HostNetwork host_network_;  // A service uses it instead.
   PageOutput output_;
   PauseDetector pause_detector_;
   std::unique_ptr<player::Player> player_;

@@ -127,7 +127,7 @@ void BrowserNetwork::handle_failure(ConnectionId id) {
   remove_expired();
 }
 
-void BrowserNetwork::handle_message(ConnectionId id, std::uint32_t rtp_timestamp,
+void BrowserNetwork::handle_message(ConnectionId id, std::optional<std::uint32_t> rtp_timestamp,
                                     ByteView message) {
   PeerConnection* connection = find_connection(id);
   if (connection == nullptr) return;
@@ -136,7 +136,10 @@ void BrowserNetwork::handle_message(ConnectionId id, std::uint32_t rtp_timestamp
   cancel_replacement(*connection);
   receive_time_ = now_;
   if (connection->peer.transport != Transport::tcp) {
-    if (const auto datagram = connection->decoder.decode_payload(rtp_timestamp, message)) {
+    const std::optional<ByteView> datagram =
+        rtp_timestamp ? connection->decoder.decode_payload(*rtp_timestamp, message) : message;
+    if (datagram && !datagram->empty() && datagram->size() <= max_datagram_size &&
+        !std::ranges::equal(*datagram, echo_request)) {
       handle_datagram_(connection->peer, *datagram);
     }
     return;

@@ -60,8 +60,10 @@ class BrowserNetwork final : public Network {
   void handle_open(ConnectionId id);
   void handle_failure(ConnectionId id);
   void handle_nat_behavior(const NatBehavior& behavior) { nat_behavior_ = behavior; }
-  // `message` is an RTP payload, or a WebSocket message, for which `rtp_timestamp` is ignored.
-  void handle_message(ConnectionId id, std::uint32_t rtp_timestamp, ByteView message);
+  // `message` is an RTP payload if it has a timestamp, and otherwise that of a data channel or a
+  // WebSocket.
+  void handle_message(ConnectionId id, std::optional<std::uint32_t> rtp_timestamp,
+                      ByteView message);
   void check_connections();  // Call it at least four times a second. Calls are cheap.
 
   [[nodiscard]] std::size_t get_open_count() const;

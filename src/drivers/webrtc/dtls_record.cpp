@@ -48,14 +48,23 @@ void append_record(Bytes& datagram, const DtlsRecord& record) {
   append_bytes(datagram, record.body);
 }
 
-void RecordCipher::seal_record(RecordType type, ByteView plaintext, Bytes& datagram) {
-  Bytes body(plaintext.size() + tag_size);
-  const DtlsRecord record{.type = type, .number = next_number_++, .body = body};
+ByteView RecordCipher::write_record(RecordType type, ByteView plaintext, MutableByteView buffer) {
+  const DtlsRecord record{.type = type, .number = (*next_number_)++};
+  write_big_endian(buffer.data(), record.type);
+  write_big_endian(&buffer[1], record.version);
+  write_big_endian(&buffer[3], record.number);
+  write_big_endian(&buffer[11], static_cast<std::uint16_t>(plaintext.size() + tag_size));
   const auto associated_data = make_associated_data(record, plaintext.size());
   crypto_aead_chacha20poly1305_ietf_encrypt(
-      body.data(), nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
+      &buffer[header_size], nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
       associated_data.size(), nullptr, make_nonce(send_key_, record).data(), send_key_.key.data());
-  append_record(datagram, record);
+  return buffer.first(header_size + plaintext.size() + tag_size);
+}
+
+void RecordCipher::seal_record(RecordType type, ByteView plaintext, Bytes& datagram) {
+  const std::size_t offset = datagram.size();
+  datagram.resize(offset + header_size + plaintext.size() + tag_size);
+  write_record(type, plaintext, MutableByteView{datagram}.subspan(offset));
 }
 
 std::optional<Bytes> RecordCipher::open_record(const DtlsRecord& record) {

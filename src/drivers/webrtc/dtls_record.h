@@ -1,6 +1,8 @@
 // DTLS 1.2 records (RFC 6347), and their protection with ChaCha20-Poly1305 (RFC 7905).
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 
 #include "wire/channel_packet.h"
@@ -36,12 +38,15 @@ struct RecordKey {
   std::array<std::uint8_t, 12> initialization_vector{};
 };
 
-// Protects the records of epoch 1.
+// Protects the records of epoch 1. Copies share the sequence number, so that each can seal on a
+// thread of its own without repeating a nonce.
 class RecordCipher {
  public:
   RecordCipher(const RecordKey& send_key, const RecordKey& receive_key)
       : send_key_(send_key), receive_key_(receive_key) {}
 
+  // Writes a record to the start of `buffer`, and returns it. `buffer` must have room for it.
+  ByteView write_record(RecordType type, ByteView plaintext, MutableByteView buffer);
   // Appends a record to `datagram`.
   void seal_record(RecordType type, ByteView plaintext, Bytes& datagram);
   // Returns nullopt if `record` is forged or replayed.
@@ -50,7 +55,8 @@ class RecordCipher {
  private:
   RecordKey send_key_;
   RecordKey receive_key_;
-  std::uint64_t next_number_ = std::uint64_t{1} << 48;
+  std::shared_ptr<std::atomic<std::uint64_t>> next_number_ =
+      std::make_shared<std::atomic<std::uint64_t>>(std::uint64_t{1} << 48);
   ReplayWindow replay_window_;
 };
 

@@ -67,12 +67,11 @@ class BackgroundNetwork final : public Network {
   [[nodiscard]] std::ptrdiff_t get_saved_size() const { return saved_size_; }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (destination.transport != Transport::webrtc)
-      return network_.send(destination, header, payload);
+    if (!destination.is_browser()) return network_.send(destination, header, payload);
     if (std::exchange(destination_, destination) != destination) {
       stream_ = streams_.find_value({destination.ip, destination.port}).value_or(nullptr);
     }
-    if (stream_) saved_size_ += stream_->send_datagram(network_, header, payload);
+    if (stream_) saved_size_ += stream_->send_datagram(network_, destination, header, payload);
   }
 
  private:
@@ -153,13 +152,12 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (destination.transport != Transport::webrtc)
-      return network_.send(destination, header, payload);
+    if (!destination.is_browser()) return network_.send(destination, header, payload);
     const auto stream =
         group_->streams.find_value({destination.ip, destination.port}).value_or(nullptr);
     if (!stream) return;
     if (is_for_accepted_peer(header)) stream->mark_served();
-    count_saving(stream->send_datagram(network_, header, payload));
+    count_saving(stream->send_datagram(network_, destination, header, payload));
   }
 
   [[nodiscard]] std::size_t get_datagram_limit(const Address& destination) const override {
@@ -306,12 +304,20 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     }
     // Browsers differ in the payload type of Opus, so each names it as its data channel's id.
     connection.stream->set_payload_type(connection.sctp.get_stream_id());
+    if (connection.sctp.get_stream_id() == data_channel_stream_id) {
+      connection.stream->select_data_channel(connection.cipher, connection.sctp.get_header());
+    }
+    if (const std::optional<Bytes> reply = connection.stream->handle_sctp_packet(*plaintext)) {
+      send_sctp_packets(source, connection, {*reply});
+    }
+    const Address browser{source.ip, source.port, connection.stream->get_transport()};
     for (const Bytes& message : result.messages) {
       if (has_packet_type(message, PacketType::introduction_request)) continue;
       if (!std::ranges::equal(message, echo_request)) {
-        NodeProxy::handle_datagram(now_, {source.ip, source.port, Transport::webrtc}, message);
-      } else if (reserve_own_upload(source, &connection, message.size() + srtp_overhead)) {
-        count_saving(connection.stream->send_datagram(own_network_, message, {}));
+        NodeProxy::handle_datagram(now_, browser, message);
+      } else if (reserve_own_upload(source, &connection,
+                                    message.size() + browser.get_browser_overhead())) {
+        count_saving(connection.stream->send_datagram(own_network_, browser, message, {}));
       }
     }
     send_sctp_packets(source, connection, result.replies);

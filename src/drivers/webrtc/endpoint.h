@@ -1,4 +1,4 @@
-// Accepts browsers on a node's UDP port. The role sees each as an Address with Transport::webrtc,
+// Accepts browsers on a node's UDP port. The role sees each as an Address that is_browser(),
 // and exchanges the same datagrams with it as with a native player. See docs/protocol.md.
 //
 //   const auto endpoint = webrtc::create_endpoint(options, loop.get_network());

@@ -4,7 +4,21 @@
 
 namespace fogrelay::webrtc {
 
-std::ptrdiff_t RtpStream::send_datagram(Network& network, ByteView header, ByteView payload) {
+void RtpStream::select_data_channel(const RecordCipher& cipher, std::uint64_t sctp_header) {
+  if (transport_.exchange(Transport::data_channel) == Transport::data_channel) return;
+  const std::lock_guard lock{mutex_};
+  channel_ = std::make_unique<DataChannelSender>(cipher, sctp_header);
+  sender_.reset();
+}
+
+std::optional<Bytes> RtpStream::handle_sctp_packet(ByteView packet) {
+  if (transport_ != Transport::data_channel) return std::nullopt;
+  const std::lock_guard lock{mutex_};
+  return channel_->handle_packet(packet);
+}
+
+std::ptrdiff_t RtpStream::send_datagram(Network& network, const Address& destination,
+                                        ByteView header, ByteView payload) {
   // NOLINTBEGIN(*-member-init): only the written bytes are read.
   std::array<std::uint8_t, max_datagram_size - srtp_overhead> plaintext;
   std::array<std::uint8_t, max_datagram_size + gcm_surcharge> ciphertext;
@@ -14,12 +28,19 @@ std::ptrdiff_t RtpStream::send_datagram(Network& network, ByteView header, ByteV
   copy_bytes(payload, copy_bytes(header, plaintext.data()));
 
   std::unique_lock lock{mutex_};
-  const RtpPayload rtp = encoder_.encode_datagram({plaintext.data(), size});
-  const ByteView packet =
-      sender_->write_packet(payload_type_, rtp.timestamp, rtp.bytes, ciphertext);
+  ByteView packet;
+  if (!channel_) {
+    const RtpPayload rtp = encoder_.encode_datagram({plaintext.data(), size});
+    packet = sender_->write_packet(payload_type_, rtp.timestamp, rtp.bytes, ciphertext);
+  } else if (size <= max_datagram_size - data_channel_overhead) {
+    packet = channel_->write_message({plaintext.data(), size}, ciphertext);
+  } else {
+    return 0;
+  }
   lock.unlock();  // `network` may run a queued task for this stream.
   network.send(peer_, packet, {});
-  return static_cast<std::ptrdiff_t>(size + srtp_overhead) - std::ssize(packet);
+  return static_cast<std::ptrdiff_t>(size + destination.get_browser_overhead()) -
+         std::ssize(packet);
 }
 
 }  // namespace fogrelay::webrtc

@@ -1,5 +1,5 @@
 // The receiving end of an SCTP association (RFC 9260) that carries one unordered, unreliable data
-// channel (RFC 8831). It sends no data. DTLS has already authenticated each
+// channel (RFC 8831). DataChannelSender is the other end. DTLS has already authenticated each
 // packet, so neither checksums nor verification tags nor the state cookie are checked.
 #pragma once
 
@@ -31,6 +31,8 @@ class SctpReceiver {
   [[nodiscard]] bool is_established() const { return is_established_; }
   // Of the latest message.
   [[nodiscard]] std::uint16_t get_stream_id() const { return stream_id_; }
+  // The ports and the verification tag of own packets.
+  [[nodiscard]] std::uint64_t get_header() const { return std::uint64_t{ports_} << 32 | peer_tag_; }
 
  private:
   // Returns the message that the chunk completes.

@@ -278,7 +278,7 @@ void SubscriberTable::count_subscriber(const Subscriber& subscriber, int change)
   }
   (subscriber.is_revocable ? counts.revocable : counts.needed) += change;
   if (!subscriber.is_revocable && subscriber.is_unreported) counts.unreported += change;
-  if (!subscriber.is_revocable && subscriber.path.address.transport != Transport::webrtc) {
+  if (!subscriber.is_revocable && !subscriber.path.address.is_browser()) {
     counts.native += change;
   }
 }

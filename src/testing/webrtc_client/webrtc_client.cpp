@@ -49,10 +49,11 @@ Bytes write_sctp_packet(std::uint8_t chunk_type, std::uint8_t flags, ByteView va
   return packet;
 }
 
-Bytes write_sctp_data(std::uint32_t sequence_number, ByteView data, std::uint8_t flags) {
+Bytes write_sctp_data(std::uint32_t sequence_number, ByteView data, std::uint8_t flags,
+                      std::uint16_t stream_id) {
   Bytes value(12);
   write_big_endian(value.data(), sequence_number);
-  write_big_endian<std::uint16_t>(&value[4], opus_payload_type);
+  write_big_endian<std::uint16_t>(&value[4], stream_id);
   append_bytes(value, data);
   return write_sctp_packet(0, flags, value);
 }
@@ -92,12 +93,17 @@ std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
                                        .subspan(webrtc::rtp_header_size));
   }
   BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
+  std::optional<ByteView> message;
   while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
+    if (const auto* chunk = &buffer[sctp_header_size]; chunk[0] == 0) {  // DATA.
+      message_.assign(chunk + 16, chunk + read_big_endian<std::uint16_t>(chunk + 2));
+      message = message_;
+    }
     handle_sctp_chunk(buffer[sctp_header_size]);
   }
   flush_records();
   if (!unprotect_packet_ && SSL_is_init_finished(dtls_.get()) != 0) start_association();
-  return std::nullopt;
+  return message;
 }
 
 void WebRtcClient::retransmit_setup(TimePoint now) {
@@ -120,7 +126,8 @@ void WebRtcClient::handle_sctp_chunk(std::uint8_t type) {
 }
 
 void WebRtcClient::send_datagram(ByteView datagram) {
-  if (is_open_) send_sctp_packet(write_sctp_data(sequence_number_++, datagram));
+  if (is_open_)
+    send_sctp_packet(write_sctp_data(sequence_number_++, datagram, 7, options_.stream_id));
 }
 
 void WebRtcClient::close_connection() {

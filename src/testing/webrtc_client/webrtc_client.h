@@ -18,7 +18,8 @@ inline constexpr std::uint8_t opus_payload_type = 109;
 [[nodiscard]] Bytes write_sctp_packet(std::uint8_t chunk_type, std::uint8_t flags, ByteView value);
 // The default `flags` mark an unordered message in one chunk.
 [[nodiscard]] Bytes write_sctp_data(std::uint32_t sequence_number, ByteView data,
-                                    std::uint8_t flags = 7);
+                                    std::uint8_t flags = 7,
+                                    std::uint16_t stream_id = opus_payload_type);
 
 class WebRtcClient {
  public:
@@ -30,6 +31,7 @@ class WebRtcClient {
     // libsrtp checks the driver independently, but takes ten times as long as the node's
     // encryption, and serializes threads.
     bool uses_libsrtp = true;
+    std::uint16_t stream_id = opus_payload_type;  // Or webrtc::data_channel_stream_id.
   };
 
   // Sends the first hello. `network` must outlive *this.
@@ -64,6 +66,7 @@ class WebRtcClient {
   webrtc::SrtpProfile profile_{};
   SrtpReceiver unprotect_packet_;  // Set once the handshake has ended.
   RtpPayloadDecoder decoder_;
+  Bytes message_;  // The latest one of the data channel.
   std::uint32_t sequence_number_ = 0;
   bool is_open_ = false;
 };

@@ -209,6 +209,8 @@ export class FogrelayPlayer extends EventTarget {
     switch (message.type) {
       case "openPeer":
         return this.#peers?.openConnection(message);
+      case "send":
+        return this.#peers?.sendDatagram(message);
       case "probeNat":
         return this.#peers?.probeNat(message);
       case "close":

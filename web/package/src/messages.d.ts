@@ -6,6 +6,8 @@ type Bytes = Uint8Array<ArrayBuffer>;
 export type PageMessage =
   | {
       type: "start";
+      // The host has plain sockets, and gets MPEG-TS instead of segments.
+      isService?: boolean;
       cluster: string;
       token: string;
       stream: string;
@@ -113,5 +115,7 @@ export type ModuleMessage =
   | ModuleEvent
   | { type: "openWebSocket"; id: number; host: string }
   | { type: "send"; id: number; bytes: Bytes }
+  | { type: "sendDatagram"; address: string; isTcp: boolean; bytes: Bytes }
+  | { type: "streamData"; bytes: Bytes }
   | { type: "close"; id: number }
   | { type: "warning" | "error"; message: string };

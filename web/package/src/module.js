@@ -9,6 +9,7 @@
  * @property {(size: number) => number} allocateInput
  * @property {(now: number) => number} handlePageMessage
  * @property {(now: number, id: number, rtpTimestamp: number) => number} handleNetworkMessage
+ * @property {(now: number, addressSize: number, isTcp: number) => number} handleDatagram
  * @property {(now: number) => number} handleTimeout
  */
 
@@ -17,8 +18,10 @@ const WASI_NOT_IMPLEMENTED = 52;
 export class PlayerModule {
   /** @type {Exports} */
   #exports;
-  #timer = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
   #timeoutTime = Infinity;
+  #memory = new Uint8Array(); // It becomes empty when the memory grows.
   #hasTrapped = false;
   #handleMessage;
 
@@ -62,16 +65,26 @@ export class PlayerModule {
    * @param {number} id
    * @param {ArrayBuffer} bytes
    */
-  handleNetworkMessage(id, bytes, rtpTimestamp = 0) {
+  handleNetworkMessage(id, bytes, rtpTimestamp = -1) {
     this.#writeInput(new Uint8Array(bytes));
     this.#callHandler(this.#exports.handleNetworkMessage, id, rtpTimestamp);
   }
 
-  /** @param {Exports["handleNetworkMessage"]} handler */
-  #callHandler(handler, id = 0, rtpTimestamp = 0) {
+  /**
+   * @param {string} address "IP:PORT".
+   * @param {boolean} isTcp
+   * @param {Uint8Array} datagram
+   */
+  handleDatagram(address, isTcp, datagram) {
+    this.#writeInput(datagram, address);
+    this.#callHandler(this.#exports.handleDatagram, address.length, Number(isTcp));
+  }
+
+  /** @param {(now: number, first: number, second: number) => number} handler */
+  #callHandler(handler, first = 0, second = 0) {
     if (this.#hasTrapped) return;
     try {
-      this.#scheduleTimeout(handler(performance.now(), id, rtpTimestamp));
+      this.#scheduleTimeout(handler(performance.now(), first, second));
     } catch (error) {
       this.#hasTrapped = true; // A C++ exception has already posted its own message.
       this.#handleMessage({ type: "error", message: String(error) });
@@ -90,10 +103,16 @@ export class PlayerModule {
     this.#timer = setTimeout(handleTimeout, Math.max(0, Math.ceil(time - performance.now())));
   }
 
-  /** @param {Uint8Array} bytes */
-  #writeInput(bytes) {
+  /**
+   * @param {Uint8Array} bytes
+   * @param {string} prefix ASCII.
+   */
+  #writeInput(bytes, prefix = "") {
     if (this.#hasTrapped) return;
-    this.#viewMemory(this.#exports.allocateInput(bytes.length), bytes.length).set(bytes);
+    const address = this.#exports.allocateInput(prefix.length + bytes.length);
+    if (this.#memory.length === 0) this.#memory = new Uint8Array(this.#exports.memory.buffer);
+    for (let index = 0; index < prefix.length; index++) this.#memory[address + index] = prefix.charCodeAt(index);
+    this.#memory.set(bytes, address + prefix.length);
   }
 
   /**

@@ -1,5 +1,5 @@
 // Classifies the browser's NAT with ICE checks alone. docs/protocol.md describes the exchange.
-import { formatCandidate, formatPasswordSuffix, formatProbeDescription } from "./session_description.js";
+import { formatCandidate, formatProbeDescription } from "./session_description.js";
 
 /** @import {NatProbeRequest} from "./messages.js" */
 
@@ -40,7 +40,7 @@ async function waitForPublicPorts(connection, candidate, signal) {
 async function testMapping(connection, { edge, scheduler, timeoutMs }) {
   const signal = AbortSignal.timeout(timeoutMs);
   await connection.setRemoteDescription({ type: "offer", sdp: formatProbeDescription(edge) });
-  await connection.setLocalDescription();
+  await connection.setLocalDescription(await connection.createAnswer());
   const edgePorts = await waitForPublicPorts(connection, formatCandidate(edge, 0), signal);
   const candidate = formatCandidate(scheduler, 1);
   await connection.addIceCandidate({ candidate, sdpMLineIndex: 0 });
@@ -55,8 +55,8 @@ async function testMapping(connection, { edge, scheduler, timeoutMs }) {
  */
 async function startFilterTest(connection, { scheduler }) {
   connection.createDataChannel("");
-  await connection.setLocalDescription();
-  const sdp = formatProbeDescription(scheduler, formatPasswordSuffix(connection.localDescription?.sdp ?? ""));
+  await connection.setLocalDescription(await connection.createOffer());
+  const sdp = formatProbeDescription(scheduler, connection.localDescription?.sdp);
   await connection.setRemoteDescription({ type: "answer", sdp });
 }
 

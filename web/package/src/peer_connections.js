@@ -1,20 +1,26 @@
 // The WebRTC connections to edges, schedulers and fog nodes. Only a page can create them. The worker
-// sends datagrams on a data channel, and receives them as the RTP payloads of an audio track.
+// sends datagrams on a data channel, and receives them as the RTP payloads of an audio track. An engine
+// without RTCRtpScriptTransform also receives them on the data channel.
 import { detectNatBehavior } from "./nat_probe.js";
 import { findOpusPayloadType, formatAnswer } from "./session_description.js";
+import { MAX_BUFFERED_SIZE } from "./websocket_relay.js";
 
 /** @import {NatProbeRequest, PeerRequest} from "./messages.js" */
 
 // Chromium refuses a page's 501st connection, and counts closed ones until it collects them.
 const MAX_UNCOLLECTED_COUNT = 100;
 const MEMORY_PRESSURE_SIZE = 128 << 20;
+// It tells a node to send on the channel. A lower id is the payload type of Opus.
+const RECEIVING_CHANNEL_ID = 128;
 
 let uncollectedCount = 0;
-const closedConnections = new FinalizationRegistry(() => uncollectedCount--);
+// Chromium has it from version 84.
+const closedConnections = globalThis.FinalizationRegistry && new FinalizationRegistry(() => uncollectedCount--);
 
 /** @param {RTCPeerConnection} connection */
 function releaseConnection(connection) {
   connection.close();
+  if (!closedConnections) return;
   closedConnections.register(connection, undefined);
   // A large allocation starts a garbage collection. Its pages are never touched.
   if (++uncollectedCount > MAX_UNCOLLECTED_COUNT) new WeakRef(new ArrayBuffer(MEMORY_PRESSURE_SIZE));
@@ -33,7 +39,8 @@ async function prepareParameters() {
   const certificates = [await RTCPeerConnection.generateCertificate(algorithm)];
   /** @type {RTCConfiguration} */
   const configuration = { bundlePolicy: "max-bundle", certificates };
-  return { configuration, payloadType: await findPayloadType(configuration) };
+  const usesRtp = "RTCRtpScriptTransform" in globalThis;
+  return { configuration, usesRtp, channelId: usesRtp ? await findPayloadType(configuration) : RECEIVING_CHANNEL_ID };
 }
 
 /** In a browser without WebRTC every connection fails, and the player uses WebSockets. */
@@ -45,6 +52,8 @@ export class PeerConnections {
   #parameters = prepareParameters();
   /** @type {Map<number, RTCPeerConnection | null>} Null until its turn to be created. */
   #peers = new Map();
+  /** @type {Map<number, RTCDataChannel>} Those that the engine cannot transfer to the worker. */
+  #relayedChannels = new Map();
 
   /** @param {Worker} worker */
   constructor(worker) {
@@ -81,8 +90,15 @@ export class PeerConnections {
   closeConnection(id) {
     const connection = this.#peers.get(id);
     this.#peers.delete(id);
+    this.#relayedChannels.delete(id);
     if (connection) releaseConnection(connection);
     if (this.#currentSetup?.id === id) this.#currentSetup.abort();
+  }
+
+  /** @param {{id: number, bytes: Uint8Array<ArrayBuffer>}} message */
+  sendDatagram({ id, bytes }) {
+    const channel = this.#relayedChannels.get(id);
+    if (channel?.readyState === "open" && channel.bufferedAmount < MAX_BUFFERED_SIZE) channel.send(bytes);
   }
 
   closeConnections() {
@@ -104,25 +120,42 @@ export class PeerConnections {
   /** @param {PeerRequest} request */
   async #connectPeer(request) {
     const { id } = request;
-    const { configuration, payloadType } = await this.#parameters;
+    const { configuration, usesRtp, channelId } = await this.#parameters;
     if (!this.#peers.has(id)) return;
     const connection = new RTCPeerConnection(configuration);
     this.#peers.set(id, connection);
-    const { receiver } = connection.addTransceiver("audio", { direction: "recvonly" });
-    // The node takes its RTP payload type from the channel's id.
-    const options = { negotiated: true, id: payloadType, ordered: false, maxRetransmits: 0 };
-    const channel = connection.createDataChannel("", options);
-    this.#worker.postMessage({ id, channel }, [channel]);
-    receiver.transform = new RTCRtpScriptTransform(this.#worker, { id });
+    const transceiver = usesRtp && connection.addTransceiver("audio", { direction: "recvonly" });
+    const options = { negotiated: true, id: channelId, ordered: false, maxRetransmits: 0 };
+    this.#passChannel(id, connection.createDataChannel("", options));
+    if (transceiver) transceiver.receiver.transform = new RTCRtpScriptTransform(this.#worker, { id });
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState === "connected") this.#worker.postMessage({ type: "iceSucceeded", id });
+      // Chromium 69 has no connectionState.
+      if (connection.iceConnectionState === "failed" && !connection.connectionState) this.#reportFailure(id);
     };
     connection.onconnectionstatechange = () => {
       if (connection.connectionState === "failed") this.#reportFailure(id);
     };
-    await connection.setLocalDescription();
+    await connection.setLocalDescription(await connection.createOffer());
     const sdp = formatAnswer(connection.localDescription?.sdp ?? "", request);
     await connection.setRemoteDescription({ type: "answer", sdp });
+  }
+
+  /**
+   * @param {number} id
+   * @param {RTCDataChannel} channel
+   */
+  #passChannel(id, channel) {
+    try {
+      this.#worker.postMessage({ id, channel }, [channel]);
+    } catch {
+      // Chromium transfers a channel from version 130, and Firefox from 144.
+      this.#relayedChannels.set(id, channel);
+      channel.binaryType = "arraybuffer";
+      channel.onopen = () => this.#worker.postMessage({ type: "opened", id });
+      channel.onclose = () => this.#reportFailure(id);
+      channel.onmessage = ({ data }) => this.#worker.postMessage({ id, datagram: data });
+    }
   }
 
   /** @param {number} id */

@@ -29,7 +29,7 @@ function formatCandidateLines(addresses) {
 }
 
 /** With this suffix of a node's username fragment, a node can send ICE checks to the browser. */
-export function formatPasswordSuffix(/** @type {string} */ offer) {
+function formatPasswordSuffix(/** @type {string} */ offer) {
   return `+${/^a=ice-pwd:(\S+)/m.exec(offer)?.[1]}`;
 }
 
@@ -64,35 +64,52 @@ function formatDataLines(mediaId, dtlsRole) {
   ];
 }
 
-/** An offer or an answer that makes the browser the DTLS server, so that it starts no handshake. */
-export function formatProbeDescription(/** @type {string} */ address, usernameSuffix = "") {
-  const lines = [...formatSessionLines(["0"], usernameSuffix), ...formatDataLines("0", "active")];
+/** @param {string} offer */
+const listMediaIds = (offer) => [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1] ?? "");
+
+/** An offer, or the answer to `offer`, that makes the browser the DTLS server, so that it starts no handshake. */
+export function formatProbeDescription(/** @type {string} */ address, offer = "") {
+  const [mediaId = "0"] = listMediaIds(offer);
+  const usernameSuffix = offer && formatPasswordSuffix(offer);
+  const lines = [...formatSessionLines([mediaId], usernameSuffix), ...formatDataLines(mediaId, "active")];
   return [...lines, ...formatCandidateLines([address]), ""].join("\r\n");
 }
 
 /**
- * @param {string} offer Of an audio transceiver and a data channel.
- * @param {PeerRequest} request
+ * @param {string} mediaId
+ * @param {number} payloadType
  */
-export function formatAnswer(offer, { addresses, introduction }) {
-  const [audioId = "", dataId = ""] = [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1]);
-  const payloadType = findOpusPayloadType(offer);
+function formatAudioLines(mediaId, payloadType) {
   return [
-    ...formatSessionLines([audioId, dataId], introduction && introduction + formatPasswordSuffix(offer)),
-    "a=ice-lite",
     `m=audio 9 UDP/TLS/RTP/SAVPF ${payloadType}`,
     "c=IN IP4 0.0.0.0",
-    `a=mid:${audioId}`,
+    `a=mid:${mediaId}`,
     "a=setup:passive",
     "a=sendonly",
     "a=rtcp-mux",
     `a=rtpmap:${payloadType} opus/48000/2`,
     "a=ssrc:1 cname:fogrelay",
+  ];
+}
+
+/**
+ * @param {string} offer Of a data channel, which an audio transceiver may precede.
+ * @param {PeerRequest} request
+ */
+export function formatAnswer(offer, { addresses, introduction }) {
+  const mediaIds = listMediaIds(offer);
+  const [firstSection = [], secondSection = []] = mediaIds.map((id, index) =>
+    index === mediaIds.length - 1 ? formatDataLines(id, "passive") : formatAudioLines(id, findOpusPayloadType(offer)),
+  );
+  return [
+    ...formatSessionLines(mediaIds, introduction && introduction + formatPasswordSuffix(offer)),
+    "a=ice-lite",
+    ...firstSection,
     // A browser checks candidates in turn, so the scheduler's check precedes the node's, and the node's punch leaves
     // before its NAT sees a packet of the page.
     ...formatCandidateLines([...addresses].reverse()),
     "a=end-of-candidates",
-    ...formatDataLines(dataId, "passive"),
+    ...secondSection,
     "",
   ].join("\r\n");
 }

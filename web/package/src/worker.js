@@ -1,4 +1,5 @@
-// The worker, which browsers do not throttle in a hidden tab. No datagram passes through the page.
+// The worker, which browsers do not throttle in a hidden tab. Datagrams pass through the page only in an
+// engine that cannot transfer a data channel.
 import "./polyfills.js";
 import { PlayerModule } from "./module.js";
 import { createWebSocket, probeHost } from "./websocket_opening.js";
@@ -8,7 +9,7 @@ import { MAX_BUFFERED_SIZE, relayWebSockets, setRelayPort } from "./websocket_re
 
 /** @type {PlayerModule} */
 let player;
-/** @type {Map<number, WebSocket | RTCDataChannel | null>} Null until it is created. */
+/** @type {Map<number, WebSocket | RTCDataChannel | null>} Null until it is created, and if the page keeps it. */
 const sockets = new Map();
 /** @type {Map<number, ReadableStreamDefaultReader>} */
 const readers = new Map();
@@ -32,6 +33,8 @@ function postToPage(message) {
 function addSocket(id, socket) {
   socket.addEventListener("open", () => player.handlePageMessage({ type: "opened", id }));
   socket.addEventListener("close", () => player.handlePageMessage({ type: "failed", id }));
+  socket.addEventListener("message", (event) => player.handleNetworkMessage(id, Reflect.get(event, "data")));
+  socket.binaryType = "arraybuffer";
   sockets.set(id, socket);
 }
 
@@ -41,9 +44,7 @@ async function openWebSocket({ id, host }) {
   const isReachable = await probeHost(host);
   if (!sockets.has(id)) return;
   if (!isReachable) return player.handlePageMessage({ type: "failed", id });
-  const socket = createWebSocket(host);
-  socket.addEventListener("message", ({ data }) => player.handleNetworkMessage(id, data));
-  addSocket(id, socket);
+  addSocket(id, createWebSocket(host));
 }
 
 /** @param {ModuleMessage} message */
@@ -55,6 +56,7 @@ function handleModuleMessage(message) {
     postToPage(message);
   } else if (message.type === "send") {
     const socket = sockets.get(message.id);
+    if (socket === null) return postToPage(message);
     const isOpen = socket?.readyState === WebSocket.OPEN || socket?.readyState === "open";
     if (isOpen && socket.bufferedAmount < MAX_BUFFERED_SIZE) socket.send(message.bytes);
   } else if (message.type === "close") {
@@ -87,6 +89,7 @@ addEventListener("message", ({ data }) => {
   // Chromium 69 cannot pass a compiled module to a worker.
   if (data instanceof ArrayBuffer) player = new PlayerModule(new WebAssembly.Module(data), handleModuleMessage);
   else if (data instanceof MessagePort) setRelayPort(data);
+  else if (data.datagram) player.handleNetworkMessage(data.id, data.datagram);
   else if (!data.channel) player.handlePageMessage(data);
   else if (sockets.has(data.id)) addSocket(data.id, data.channel);
 });

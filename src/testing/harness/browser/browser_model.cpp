@@ -11,23 +11,26 @@ constexpr Duration check_interval = 250ms;
 
 }  // namespace
 
-BrowserModel::BrowserModel(Network& network)
+BrowserModel::BrowserModel(Network& network, Transport transport)
     : NodeProxy(network),
       socket_(network),
+      transport_(transport),
       driver_(*this, [this](const Address& source, ByteView datagram) {
         NodeProxy::handle_datagram(now_, source, datagram);
       }) {}
 
 void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   driver_.set_time(now_ = now);
-  const bool is_rtp = source.transport == Transport::webrtc;
+  const bool is_for_role = source.is_browser();
   if (nat_probe_ && source.transport == Transport::udp) {
     nat_probe_->handle_datagram(now, source, datagram);
   }
   PeerConnection* found = find_connection(source, datagram);
   if (found == nullptr) return;
   PeerConnection& connection = *found;
-  const auto is_answer_to = [&](WebRtcStep step) { return !is_rtp && is_answer(datagram, step); };
+  const auto is_answer_to = [&](WebRtcStep step) {
+    return !is_for_role && is_answer(datagram, step);
+  };
   thread_local Bytes message;
   message.clear();
   if (!connection.is_open()) {
@@ -39,9 +42,16 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
   } else if (source.transport == Transport::tcp) {
     append_integer<std::uint16_t>(message, datagram.size());
     append_bytes(message, datagram);
-    driver_.handle_message(connection.id, 0, message);
-  } else if (is_rtp || is_answer_to(WebRtcStep::echo)) {
-    append_bytes(message, is_rtp ? datagram : echo_request);
+    driver_.handle_message(connection.id, std::nullopt, message);
+  } else if (is_for_role || is_answer_to(WebRtcStep::echo)) {
+    append_bytes(message, is_for_role ? datagram : echo_request);
+    if (transport_ == Transport::data_channel) {
+      if (++connection.message_count % 2 == 0) {
+        NodeProxy::send(connection.candidate,
+                        write_webrtc_header(WebRtcStep::acknowledgement, false), {});
+      }
+      return driver_.handle_message(connection.id, std::nullopt, message);
+    }
     const RtpPayload payload = connection.encoder.encode_datagram(message);
     driver_.handle_message(connection.id, payload.timestamp, payload.bytes);
   }
@@ -92,7 +102,7 @@ void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
   } else if (std::ranges::equal(message, echo_request)) {
     NodeProxy::send(peer, write_webrtc_header(WebRtcStep::echo, false), {});
   } else {
-    NodeProxy::send({peer.ip, peer.port, Transport::webrtc}, message, {});
+    NodeProxy::send({peer.ip, peer.port, transport_}, message, {});
   }
 }
 
@@ -112,12 +122,12 @@ BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& sourc
        entry != connections_.end() && entry->first.ip == source.get_ipv4(); ++entry) {
     PeerConnection& connection = *entry->second;
     // The node repeats its Finished together with an SCTP INIT, which the browser answers.
-    const bool is_expected = connection.is_open()
-                                 ? !is_setup_answer && !is_superseded(connection)
-                                 : source.transport != Transport::webrtc &&
-                                       (is_answer(datagram, connection.step) ||
-                                        (connection.step == WebRtcStep::sctp_init &&
-                                         is_answer(datagram, WebRtcStep::key_exchange)));
+    const bool is_expected =
+        connection.is_open()
+            ? !is_setup_answer && !is_superseded(connection)
+            : !source.is_browser() && (is_answer(datagram, connection.step) ||
+                                       (connection.step == WebRtcStep::sctp_init &&
+                                        is_answer(datagram, WebRtcStep::key_exchange)));
     if (connection.candidate == address && is_expected) found = &connection;
     if (connection.step == WebRtcStep::ice_check && !connection.introduction.empty() &&
         source.transport == Transport::udp && is_answer(datagram, WebRtcStep::reverse_check)) {

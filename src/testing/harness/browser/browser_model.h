@@ -14,7 +14,8 @@ namespace fogrelay::harness {
 
 class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
  public:
-  explicit BrowserModel(Network& network);
+  // `transport` is Transport::webrtc or Transport::data_channel.
+  explicit BrowserModel(Network& network, Transport transport = Transport::webrtc);
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
@@ -62,6 +63,7 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
     TimePoint step_send_time;
     Duration retry_interval{};
     RtpPayloadEncoder encoder;
+    std::uint32_t message_count = 0;  // Received on the data channel.
     Address scheduler;
     Bytes introduction;  // The packet for `scheduler`, if the node needs one.
 
@@ -83,6 +85,7 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void send_step(PeerConnection& connection);
 
   Network& socket_;
+  Transport transport_;
   std::unique_ptr<NatProbeModel> nat_probe_;
   // A connection and its replacement have the same peer, and in the model also the same socket.
   boost::container::flat_map<ConnectionKey, std::unique_ptr<PeerConnection>> connections_;

@@ -31,7 +31,7 @@ class RtpCounter final : public Network {
 }  // namespace
 
 void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
-  if (source.transport == Transport::webrtc) {
+  if (source.is_browser()) {
     const Address browser{source.ip, source.port};
     const auto entry = browsers_.find(browser);
     if (entry == browsers_.end() || !entry->second.has_keys) return;
@@ -43,6 +43,7 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
   }
   if (!is_webrtc_packet(source, datagram)) return NodeProxy::handle_datagram(now, source, datagram);
   const auto step = static_cast<WebRtcStep>(datagram[1]);
+  if (step == WebRtcStep::acknowledgement) return;
   if (step == WebRtcStep::introduction) {
     Bytes request{datagram.begin() + 1, datagram.end()};
     request[0] = static_cast<std::uint8_t>(PacketType::introduction_request);

@@ -1,5 +1,5 @@
 // The packets with which the harness models WebRTC: a type, a WebRtcStep, and padding to the real
-// size. They travel with Transport::udp, and the roles' datagrams with Transport::webrtc.
+// size. They travel with Transport::udp, and the roles' datagrams with the browser's transport.
 #pragma once
 
 #include "policy/browser_cost.h"
@@ -19,7 +19,8 @@ enum class WebRtcStep : std::uint8_t {
   mapping_check,  // The answer continues with the port that the server observes.
   // A node's own ICE check. It answers a filter test, or the scheduler passes it to a fog node.
   reverse_check,
-  acknowledgement,  // Only an answer, to each of the role's datagrams.
+  // A node answers each of the role's datagrams with it, and a data channel every second one.
+  acknowledgement,
 };
 
 // Over IPv4, by WebRtcStep.
@@ -48,8 +49,7 @@ inline constexpr Duration min_ice_retry_interval = 100ms;  // Firefox's, which d
 
 // True if `datagram`, which a browser has sent, has a WebRtcStep and is not for the role.
 [[nodiscard]] inline bool is_webrtc_packet(const Address& source, ByteView datagram) {
-  return source.transport != Transport::webrtc &&
-         (datagram.size() == 2 || has_packet_type(datagram, PacketType{}));
+  return !source.is_browser() && (datagram.size() == 2 || has_packet_type(datagram, PacketType{}));
 }
 
 [[nodiscard]] inline bool is_answer(ByteView datagram, WebRtcStep step) {

@@ -91,8 +91,7 @@ void CpuBudget::charge_send(TimePoint now, const Address& destination, std::size
   previous_destination_ = destination;
   previous_size_ = size;
   charge_cost(now, costs_.sent_datagram, is_server);
-  if (destination.transport == Transport::webrtc)
-    charge_cost(now, costs_.sent_webrtc_datagram, is_server);
+  if (destination.is_browser()) charge_cost(now, costs_.sent_webrtc_datagram, is_server);
 }
 
 TimePoint CpuBudget::get_idle_time() const {

@@ -43,8 +43,10 @@ struct RecordingRole final : Node {
 };
 
 struct Browser {
-  Browser(const Address& address, bool has_large_hello)
-      : address(address), client(uplink, {}, {.has_large_hello = has_large_hello}) {}
+  Browser(const Address& address, bool has_large_hello,
+          std::uint16_t stream_id = webrtc_client::opus_payload_type)
+      : address(address),
+        client(uplink, {}, {.has_large_hello = has_large_hello, .stream_id = stream_id}) {}
 
   Address address;
   Address role_address{address.ip, address.port, Transport::webrtc};
@@ -200,6 +202,28 @@ TEST_F(EndpointTest, EncryptsTheDatagramsOfABackgroundTask) {
   });
   run_round_trips(browser);
   EXPECT_THAT(browser.datagrams, ElementsAre(sealed_reply));
+}
+
+TEST_F(EndpointTest, SendsOnTheDataChannelOfABrowserThatSelectsItWithinTheChargedSize) {
+  start_endpoint({.execute_task = run_inline, .create_gcm_sender = create_gcm_sender});
+  Browser& browser = browsers.emplace_back(Address::from_ipv4(1, 1), true, data_channel_stream_id);
+  run_round_trips(browser, 4);
+  browser.client.send_datagram(sealed_reply);
+  browser.client.send_datagram(echo_request);
+  run_round_trips(browser);
+  const Address address{browser.address.ip, 1, Transport::data_channel};
+  EXPECT_THAT(role.datagrams, ElementsAre(Pair(address, sealed_reply)));
+  EXPECT_THAT(browser.datagrams, ElementsAre(testing::ElementsAreArray(echo_request)));
+  browser.datagrams.clear();
+  for (std::size_t size = 9; size <= endpoint->get_datagram_limit(address); ++size) {
+    const Bytes datagram(size, 0x50);
+    sent_wire_size = 0;
+    endpoint->send_in_background(0, [&](Network& task) { task.send(address, datagram, {}); });
+    run_round_trips(browser);
+    ASSERT_EQ(std::exchange(browser.datagrams, {}), std::vector<Bytes>{datagram});
+    ASSERT_LE(size + address.get_wire_overhead() - sent_wire_size, 3);
+  }
+  EXPECT_EQ(role.reserved_sizes[TrafficClass::stream], 0);
 }
 
 TEST_F(EndpointTest, ChargesTheLongerTagOfGcmToTheRole) {
