@@ -1,8 +1,9 @@
-// Fuzzes the parsers of check-ins, enrolment codes, enrolments and delivery files.
+// Fuzzes the parsers of check-ins, enrolment codes, enrolments, updates and delivery files.
 #include <cstdlib>
 #include <tuple>
 
 #include "apps/config/enrolment.h"
+#include "apps/config/update_manifest.h"
 #include "apps/fleet/day_files.h"
 #include "control/json_parser.h"
 #include "transport/check_in.h"
@@ -17,6 +18,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (open_check_in_reply({data, size}, "token", {}) || config::open_enrolment({}, text))
     std::abort();
   std::ignore = config::parse_enrolment_code(text);
+  try {
+    std::ignore = config::get_program_architecture(text);
+  } catch (const std::runtime_error&) {
+    try {
+      std::ignore = config::open_update_manifest(text, {});
+      std::abort();
+    } catch (const std::runtime_error& error) {
+      if (!std::string_view{error.what()}.starts_with("the manifest")) std::abort();
+    }
+  }
   if (fleet::is_day_file_name(std::string{text}) &&
       text.find_first_of(std::string_view{"/\0", 2}) != std::string_view::npos) {
     std::abort();

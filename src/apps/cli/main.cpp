@@ -40,6 +40,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_locate_command(app, exit_code);
   add_enrol_command(app, exit_code);
   add_fleet_command(app, exit_code);
+  add_update_command(app, exit_code);
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 #include "apps/fog_service/enrolment_client.h"
 
-#include <miniupnpc/miniwget.h>
 #include <spdlog/spdlog.h>
 
 #include "apps/config/cluster_config.h"
-#include "apps/fog_service/limited_process.h"
+#include "apps/fog_service/http_download.h"
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
 #include "wire/credentials.h"
@@ -13,21 +12,6 @@ namespace fogrelay::fog_service {
 namespace {
 
 constexpr ProcessLimits download_limits{.max_allocation_size = 4 << 20, .timeout = 10s};
-
-std::string download_document(const std::string& url) {
-  return run_in_limited_process(download_limits, [&url] {
-    int size = 0;
-    int status_code = 0;
-    const std::unique_ptr<char, void (*)(void*)> body{
-        static_cast<char*>(miniwget(url.c_str(), &size, 0, &status_code)), std::free};
-    if (status_code <= 0) throw std::runtime_error("the service does not answer");
-    if (status_code != 200 || !body) {
-      throw std::runtime_error(
-          fmt::format("the service answers with HTTP status {} and no enrolment", status_code));
-    }
-    return std::string(body.get(), static_cast<std::size_t>(size));
-  });
-}
 
 }  // namespace
 
@@ -47,7 +31,8 @@ bool EnrolmentClient::fetch_identity() {
   const std::string challenge = format_key(generate_system_seed());
   const std::string document =
       download_document(fmt::format("{}/enrolment?node_id={}&challenge={}&renewable=1",
-                                    options_.url, options_.code.node_id, challenge));
+                                    options_.url, options_.code.node_id, challenge),
+                        download_limits);
   const std::optional<config::Enrolment> enrolment =
       config::open_enrolment(options_.code, document);
   if (!enrolment) throw std::runtime_error("enrolment_code was not issued by this service");

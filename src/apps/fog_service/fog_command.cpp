@@ -103,8 +103,8 @@ class IdentityService {
 class OwnerService {
  public:
   OwnerService(const FogFile& file, const std::filesystem::path& state_directory,
-               const posix::FileDescriptor& directory, fog::FogNode& node, posix::EventLoop& loop,
-               const PortMapper& port_mapper)
+               const posix::FileDescriptor& directory, fog::ManagedNode& node,
+               posix::EventLoop& loop, const PortMapper& port_mapper)
       : controls_({.state_path = state_directory / "owner.toml",
                    .configured_upload_cap = file.config.upload_cap,
                    .monthly_quota_bytes = file.monthly_quota_bytes},
@@ -112,7 +112,9 @@ class OwnerService {
         socket_(directory, controls_, [&node, &port_mapper] {
           MetricFormatter metrics;
           node.collect_metrics(metrics);
-          return fmt::format("port_mapping: {}\n{}", port_mapper.get_status(), metrics.get_text());
+          return fmt::format("version: {}\nfleet_state: {}\nport_mapping: {}\n{}", FOGRELAY_VERSION,
+                             get_box_state_name(node.get_state()), port_mapper.get_status(),
+                             metrics.get_text());
         }) {
     loop.add_periodic_task(250ms,
                            [this](TimePoint) { controls_.update_usage(posix::get_wall_time()); });
@@ -133,11 +135,12 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   IdentityService identity_service;
   if (!identity_service.complete_config(file, table)) return;
   // The send buffer holds one chunk's burst. The node paces, so more would only hide a backlog.
-  posix::EventLoop loop(
-      {.bind_address = file.bind_address,
-       .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20},
-       .replaces_silent_socket = file.port_mapping == PortMappingProtocol::off,
-       .input_silence = file.input_silence});
+  posix::EventLoop loop({.bind_address = file.bind_address,
+                         .socket_options = {.receive_buffer_size = 512 << 10,
+                                            .send_buffer_size = 1 << 20,
+                                            .uses_offload = file.uses_udp_offload},
+                         .replaces_silent_socket = file.port_mapping == PortMappingProtocol::off,
+                         .input_silence = file.input_silence});
   loop.stop_on_signals();
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
   file.config.get_source_address = [&loop](const Address& server) {
@@ -211,19 +214,27 @@ void configure_fog_command(CLI::App& command, FogHooks hooks) {
   auto request = std::make_shared<std::string>();
   add_owner_commands(command, *request);
 
-  command.callback(
-      [flags, request, check = config::add_check_flag(command), hooks = std::move(hooks)] {
-        const config_file::ConfigTable table = flags->read_config();
-        if (!request->empty()) {
-          fmt::print("{}", send_owner_request(table.get_path("state_directory"), *request));
-          return;
-        }
-        FogFile file = read_fog_config(table, flags->get_setting_assignments());
-        if (file.admin_address && !hooks.start_admin_server) {
-          table.reject_value("admin_listen", "this program has no HTTP server; use `fogrelay fog`");
-        }
-        if (!*check) run_fog_node(std::move(file), table, hooks);
-      });
+  command.callback([flags, request, check = config::add_check_flag(command),
+                    hooks = std::move(hooks)] {
+    const config_file::ConfigTable table = flags->read_config();
+    if (!request->empty()) {
+      fmt::print("{}", send_owner_request(table.get_path("state_directory"), *request));
+      return;
+    }
+    FogFile file = read_fog_config(table, flags->get_setting_assignments());
+    if (file.admin_address && !hooks.start_admin_server) {
+      table.reject_value("admin_listen", "this program has no HTTP server; use `fogrelay fog`");
+    }
+    if (file.update && hooks.arguments.empty())
+      table.reject_value("update_url", "only the program fogrelay-fog updates itself");
+    if (*check) return;
+    if (!file.update || is_supervised()) return run_fog_node(std::move(file), table, hooks);
+    supervise_node(*file.update, hooks.arguments, [&] {
+      // Each start needs a new random seed, and the present token file.
+      const config_file::ConfigTable new_table = flags->read_config();
+      run_fog_node(read_fog_config(new_table, flags->get_setting_assignments()), new_table, hooks);
+    });
+  });
 }
 
 }  // namespace fogrelay::fog_service

@@ -20,6 +20,8 @@ struct FogHooks {
       start_admin_server;
   // Returns the Network that the node uses instead of the loop's. May be empty.
   std::function<std::unique_ptr<Network>(Network& network)> wrap_network;
+  // The command line, for a downloaded program. If empty, update_url is an error.
+  std::vector<std::string> arguments;
 };
 
 // Makes `command` run a fog node, or with a subcommand, control the running one.

@@ -19,18 +19,17 @@ BoxIdentity read_identity(const config_file::ConfigTable& table,
   return identity;
 }
 
-std::string read_enrolment_url(const config_file::ConfigTable& table) {
+std::string read_http_url(const config_file::ConfigTable& table, std::string_view key) {
   constexpr std::string_view scheme = "http://";
   constexpr std::size_t max_size = 512;
-  std::string url = table.get_string("enrolment_url");
+  std::string url = table.get_string(key);
   url.erase(url.find_last_not_of('/') + 1);
   const auto is_invalid = [](unsigned char byte) {
     return std::isgraph(byte) == 0 || byte == '?' || byte == '#';
   };
   if (!url.starts_with(scheme) || url.size() > max_size || std::ranges::any_of(url, is_invalid)) {
-    table.reject_value("enrolment_url",
-                       "expected http://HOST[:PORT][/PATH]; the code, not TLS, encrypts and "
-                       "authenticates the response");
+    table.reject_value(
+        key, "expected http://HOST[:PORT][/PATH]; the response is authenticated without TLS");
   }
   return url;
 }
@@ -50,7 +49,22 @@ EnrolmentOptions read_enrolment_options(const config_file::ConfigTable& table,
   };
   Settings checked_settings;
   override_settings(checked_settings);
-  return {read_enrolment_url(table), *code, table.get_path("state_directory"), override_settings};
+  return {read_http_url(table, "enrolment_url"), *code, table.get_path("state_directory"),
+          override_settings};
+}
+
+UpdateOptions read_update_options(const config_file::ConfigTable& table, const FogFile& file) {
+  constexpr double default_interval_s = 600;
+  std::string url = read_http_url(table, "update_url");
+  if (!file.state_directory)
+    table.reject_value("update_url", "it needs state_directory, which stores the programs");
+  return {.url = std::move(url),
+          .public_key = config::read_key(table, "update_public_key"),
+          .poll_interval = scale_duration(
+              1s, table.find_number("update_interval_s", 1, 86400).value_or(default_interval_s)),
+          .node_id = file.enrolment ? file.enrolment->code.node_id
+                                    : parse_fog_token(file.config.token).value_or(0),
+          .state_directory = *file.state_directory};
 }
 
 }  // namespace
@@ -91,6 +105,9 @@ FogFile read_fog_config(const config_file::ConfigTable& table,
   }
   file.port_mapping = static_cast<PortMappingProtocol>(
       table.find_choice("port_mapping", {"off", "upnp", "nat-pmp"}).value_or(0));
+  file.uses_udp_offload = table.find_boolean("udp_offload").value_or(true);
+  if (table.has_key("update_url") || table.has_key("update_public_key"))
+    file.update = read_update_options(table, file);
   table.reject_unknown_keys();
   return file;
 }

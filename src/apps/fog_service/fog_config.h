@@ -3,6 +3,7 @@
 
 #include "apps/fog_service/enrolment_client.h"
 #include "apps/fog_service/port_mapper.h"
+#include "apps/fog_service/update_supervisor.h"
 #include "drivers/config_file/config_table.h"
 #include "drivers/posix/silence_monitor.h"
 #include "roles/fog/fog_node.h"
@@ -23,6 +24,8 @@ struct FogFile {
   std::optional<std::filesystem::path> state_directory;  // Enables the owner's commands.
   std::optional<std::uint64_t> monthly_quota_bytes;
   PortMappingProtocol port_mapping = PortMappingProtocol::off;
+  bool uses_udp_offload = true;
+  std::optional<UpdateOptions> update;
 };
 
 [[nodiscard]] FogFile read_fog_config(const config_file::ConfigTable& table,

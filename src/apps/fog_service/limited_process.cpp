@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/wait.h>
 
 #include <array>
 #include <climits>
@@ -13,6 +12,7 @@
 
 #include "drivers/posix/clock.h"
 #include "drivers/posix/file_descriptor.h"
+#include "drivers/posix/process_group.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::fog_service {
@@ -81,7 +81,7 @@ std::string run_in_limited_process(const ProcessLimits& limits,
     if (!has_ended) message.append(buffer.data(), static_cast<std::size_t>(size));
   }
   kill(pid, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  posix::wait_for_child(pid);
   if (!has_ended) {
     throw std::runtime_error(fmt::format("no result within {} s", to_seconds(limits.timeout)));
   }

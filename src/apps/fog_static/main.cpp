@@ -4,7 +4,8 @@
 int main(int argument_count, char** arguments) {
   return fogrelay::config::run_program(
       "fogrelay-fog", "Runs a fog node, or controls the running one.", argument_count, arguments,
-      [](CLI::App& app, int& /*exit_code*/) {
-        fogrelay::fog_service::configure_fog_command(app, {});
+      [&](CLI::App& app, int& /*exit_code*/) {
+        fogrelay::fog_service::configure_fog_command(
+            app, {.arguments = {arguments, arguments + argument_count}});
       });
 }

@@ -21,6 +21,29 @@ void exit_on_exception(const std::function<void()>& function) {
   }
 }
 
+void unblock_signals() {
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
+void execute_program(std::vector<std::string> arguments,
+                     const std::map<std::string, std::string>& environment) {
+  unblock_signals();
+  for (const auto& [key, value] : environment) setenv(key.c_str(), value.c_str(), 1);
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  const std::string error_context = "cannot run " + arguments.front();
+  check_system_call(execvp(pointers.front(), pointers.data()), error_context);
+}
+
+void wait_for_child(pid_t pid) {
+  while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
 std::string describe_log(const std::filesystem::path& log_path) {
   constexpr std::size_t line_count = 3;
   std::ifstream file{log_path};
@@ -34,7 +57,7 @@ std::string describe_log(const std::filesystem::path& log_path) {
 
 ProcessGroup::~ProcessGroup() {
   send_signal(SIGKILL);
-  for (const auto& [pid, child] : children_) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  for (const auto& [pid, child] : children_) wait_for_child(pid);
 }
 
 pid_t ProcessGroup::fork_function(const std::string& name, const std::function<void()>& function) {
@@ -58,18 +81,10 @@ pid_t ProcessGroup::start_program(const std::string& name, std::vector<std::stri
       open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600),
       "cannot write " + log_path.string())};
   const pid_t pid = fork_function(name, [&] {
-    sigset_t no_signals;
-    sigemptyset(&no_signals);
-    sigprocmask(SIG_SETMASK, &no_signals, nullptr);
     dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
     dup2(log.get_value(), STDOUT_FILENO);
     dup2(log.get_value(), STDERR_FILENO);
-    for (const auto& [key, value] : environment) setenv(key.c_str(), value.c_str(), 1);
-    std::vector<char*> pointers;
-    for (std::string& argument : arguments) pointers.push_back(argument.data());
-    pointers.push_back(nullptr);
-    const std::string error_context = "cannot run " + arguments.front();
-    check_system_call(execvp(pointers.front(), pointers.data()), error_context);
+    execute_program(arguments, environment);
   });
   children_[pid].log_path = log_path;
   return pid;

@@ -15,6 +15,13 @@ namespace fogrelay::posix {
 // For a child process: prints an exception of `function`, and exits with status 1.
 void exit_on_exception(const std::function<void()>& function);
 
+void unblock_signals();
+// Replaces this process with arguments[0] from PATH, with no blocked signal and the further
+// variables of `environment`. Throws std::system_error.
+void execute_program(std::vector<std::string> arguments,
+                     const std::map<std::string, std::string>& environment);
+void wait_for_child(pid_t pid);
+
 // Names `log_path` and quotes its last lines, for an error message.
 [[nodiscard]] std::string describe_log(const std::filesystem::path& log_path);
 
@@ -34,8 +41,7 @@ class ProcessGroup {
 
   // `name` appears in errors and in the process list.
   pid_t fork_function(const std::string& name, const std::function<void()>& function);
-  // Finds arguments[0] on PATH, and runs it with no blocked signal, no input, its output in
-  // `log_path`, and the further variables of `environment`.
+  // Calls execute_program in a child that has no input, and its output in `log_path`.
   pid_t start_program(const std::string& name, std::vector<std::string> arguments,
                       const std::filesystem::path& log_path,
                       const std::map<std::string, std::string>& environment = {});

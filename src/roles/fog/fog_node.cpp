@@ -151,6 +151,8 @@ class FogNodeImpl final : public FogNode {
                                                    [](const FeedTrack&) { return 1; }));
     sink.add_count("fog_slots", "Subscriptions to the highest rendition that fit the upload.",
                    table_.get_slot_count());
+    sink.add_count("fog_registered", "1 while a scheduler lists the node.",
+                   registration_.find_site_id(now_).has_value());
     sink.add_count("fog_token_refused", "1 while the scheduler refuses the enrolment token.",
                    registration_.is_refused());
     sink.add_count("fog_stripes", "Stripes held.", held_indices_.size());
