@@ -15,13 +15,9 @@ constexpr Duration min_time_slice = 2ms;
 constexpr Duration max_time_slice = 6ms;
 constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
 constexpr std::uint32_t max_held_stripe_count = 7;  // Of one chunk. More fill a send call.
-constexpr PeerIndex prefetch_distance = 60;  // A multiple of every count of coalesced chunks.
-
-void prefetch_destination(const Peer& peer) {
-  __builtin_prefetch(&peer.address);
-  __builtin_prefetch(&peer.role);
-  __builtin_prefetch(&peer.keys.tag_key);
-}
+constexpr std::size_t prefetch_distance = 6;        // In destinations.
+constexpr PeerIndex direct_prefetch_distance =
+    60;  // A multiple of every count of coalesced chunks.
 
 }  // namespace
 
@@ -53,7 +49,7 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
                               Delivery delivery) {
   if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
   if (delivery == Delivery::direct) return add_direct_stripes(peer, chunk_id, mask, false);
-  std::vector<PendingRepair>& repairs = get_peer_state(peer).repairs;
+  PendingRepairs& repairs = get_peer_state(peer).repairs;
   auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
   if (repair == repairs.end()) repair = repairs.insert(repair, PendingRepair{chunk_id});
   const PendingRepair before = *repair;
@@ -132,7 +128,9 @@ TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
 
 StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id) const {
   StripeMask direct_mask = 0;
-  if (const TrackQueue* queue = find_value(queues_, chunk_id.track_id)) {
+  const bool has_direct_stripes = peer < direct_masks_.size() && direct_masks_[peer] != 0;
+  if (const TrackQueue* queue =
+          has_direct_stripes ? find_value(queues_, chunk_id.track_id) : nullptr) {
     for (const bool is_paced : {false, true}) {
       if (const DirectJob* job =
               find_value(queue->direct_jobs, DirectKey{chunk_id.sequence, is_paced}))
@@ -140,7 +138,7 @@ StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id) const 
     }
   }
   if (peer >= peers_.size()) return direct_mask;
-  const std::vector<PendingRepair>& repairs = peers_[peer].repairs;
+  const PendingRepairs& repairs = peers_[peer].repairs;
   const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
   return direct_mask | (repair == repairs.end() ? 0 : repair->mask);
 }
@@ -186,6 +184,13 @@ void EgressQueue::release_overdue_stripes(TimePoint now) {
       if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
     }
   }
+}
+
+void EgressQueue::prefetch_destination(PeerIndex peer) const {
+  const Peer& destination = server_.get_peer(peer);
+  prefetch_object(static_cast<const Path&>(destination));
+  prefetch_object(destination.role);
+  prefetch_object(destination.keys.tag_key);
 }
 
 bool EgressQueue::start_destination() {
@@ -265,6 +270,10 @@ bool EgressQueue::send_feeds(TimePoint now) {
   // Such a backlog would reach players too late, and would block the direct stripes for too long.
   const bool is_stale = now - feed_busy_time_ > settings_.playout_deadline / 2;
   for (; !feed_jobs_.empty(); feed_jobs_.pop_front()) {
+    if (feed_jobs_.size() > prefetch_distance) {
+      prefetch_peer(feed_jobs_[prefetch_distance].peer);
+      prefetch_destination(feed_jobs_[prefetch_distance].peer);
+    }
     const FeedJob& job = feed_jobs_.front();
     PeerState& state = peers_[job.peer];
     if (job.generation != state.generation) continue;
@@ -298,8 +307,8 @@ bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
                       count_stripes(mask) <= max_held_stripe_count)) {
       continue;
     }
-    if (job.get_mask(peer + prefetch_distance) != 0)
-      prefetch_destination(server_.get_peer(peer + prefetch_distance));
+    if (job.get_mask(peer + direct_prefetch_distance) != 0)
+      prefetch_destination(peer + direct_prefetch_distance);
     if (!start_destination()) return false;
     for (const auto& [due_job, chunk] : due_jobs) {
       if (!send_direct_run(queue, *due_job, chunk, peer)) return false;
@@ -339,7 +348,11 @@ bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
                            : is_catch_up    ? counters_.catch_up_count
                                             : counters_.repair_count;
   for (; !peers.empty(); peers.pop_front()) {
-    std::vector<PendingRepair>& repairs = peers_[peers.front()].repairs;
+    if (peers.size() > prefetch_distance) {
+      prefetch_peer(peers[prefetch_distance]);
+      prefetch_destination(peers[prefetch_distance]);
+    }
+    PendingRepairs& repairs = peers_[peers.front()].repairs;
     const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
     if (repair == repairs.end()) continue;
     if (!start_destination()) return false;

@@ -5,6 +5,7 @@
 // therefore holds small grants back, and sends the stripes of several chunks in one call.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <map>
 #include <vector>
@@ -47,6 +48,7 @@ class EgressQueue {
   void add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
   void prefetch_peer(PeerIndex peer) const {
     if (peer < peers_.size()) prefetch_object(peers_[peer]);
+    if (peer < direct_masks_.size()) prefetch_object(direct_masks_[peer]);
   }
   void cancel_repair(PeerIndex peer, ChunkId chunk_id);
   void cancel_all(PeerIndex peer);
@@ -94,10 +96,11 @@ class EgressQueue {
     }
     [[nodiscard]] std::size_t get_backlog_count() const { return count_stripes(priority_mask); }
   };
+  using PendingRepairs = boost::container::small_vector<PendingRepair, 1>;
   struct PeerState {
     std::uint32_t generation = 0;
     std::uint32_t feed_job_count = 0;
-    std::vector<PendingRepair> repairs;
+    PendingRepairs repairs;
   };
   // Dense, so that a chunk costs the edge's thread one sequential pass over its recipients.
   struct DirectJob {
@@ -152,6 +155,7 @@ class EgressQueue {
   // remain.
   [[nodiscard]] bool send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk* chunk,
                                      PeerIndex peer);
+  void prefetch_destination(PeerIndex peer) const;
   // Call before each destination. Returns false if the time slice has ended.
   [[nodiscard]] bool start_destination();
   // The next job for players, or nullopt if there is none.

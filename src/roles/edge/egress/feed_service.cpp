@@ -10,6 +10,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr double max_drain_utilization = 0.8;
+constexpr std::ptrdiff_t prefetch_distance = 8;  // In feeds.
 
 double compute_variation(const std::vector<double>& values) {
   const double sum = std::accumulate(values.begin(), values.end(), 0.0);
@@ -70,6 +71,8 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
   if (!is_reserved) return false;
   feed.stripe_indices.assign(stripe_indices.begin(), stripe_indices.end());
+  feed.track_ids.resize(tracks.size());
+  std::ranges::transform(tracks, feed.track_ids.begin(), &TrackFeed::track_id);
   Usage supply{context_.tracks.get_largest_track().id, context_.get_weight(peer)};
   // No edge has a session of the unreported players, so the node's edge keeps their reserve.
   if (stripe_count > 0)
@@ -150,9 +153,15 @@ void FeedService::close_feeds(const std::set<std::uint64_t>& node_ids) {
 }
 
 void FeedService::push_chunk(const ChunkHeader& header) {
-  for (const auto& [peer, feed] : feeds_) {
-    const auto get_track_id = [](const Reservation& entry) { return entry.get_usage().track_id; };
-    if (std::ranges::count(feed->reservations, header.track_id, get_track_id) == 0) continue;
+  for (auto entry = feeds_.begin(); entry != feeds_.end(); ++entry) {
+    if (feeds_.end() - entry > prefetch_distance) {
+      const auto& [next_peer, next_feed] = entry[prefetch_distance];
+      prefetch_object(next_feed->stripe_indices);
+      prefetch_object(next_feed->track_ids);
+      context_.queue.prefetch_peer(next_peer);
+    }
+    const auto& [peer, feed] = *entry;
+    if (std::ranges::count(feed->track_ids, header.track_id) == 0) continue;
     context_.queue.add_feed(peer, {header.track_id, header.sequence},
                             {feed->stripe_indices.data(), feed->stripe_indices.size()}, false);
   }

@@ -33,7 +33,8 @@ class FeedService {
   // Every chunk reads the first two members of every feed, so their elements are stored inline.
   struct Feed {
     boost::container::small_vector<std::uint8_t, 8> stripe_indices;
-    boost::container::small_vector<Reservation, 1> reservations;  // One for each track.
+    boost::container::small_vector<TrackId, 4> track_ids;
+    std::vector<Reservation> reservations;  // One for each track.
     std::uint32_t slot_count = 0;
     std::uint32_t unreported_count = 0;
     std::uint32_t needed_count = 0;

@@ -19,9 +19,13 @@ ByteView StoredChunk::get_stripe(std::uint8_t index) {
   const std::size_t size = get_stripe_size();
   const ByteView sealed_chunk = stripes_->sealed_chunk;
   if (index < data_stripe_count) return sealed_chunk.subspan(index * size, size);
-  const auto [entry, is_new] = stripes_->parity_stripes.try_emplace(index, size);
-  if (is_new) encode_stripe(sealed_chunk, index, entry->second);
-  return entry->second;
+  stripes_->parity_stripes.resize(UINT8_MAX + 1);
+  Bytes& stripe = stripes_->parity_stripes[index];
+  if (stripe.empty()) {
+    stripe.resize(size);
+    encode_stripe(sealed_chunk, index, stripe);
+  }
+  return stripe;
 }
 
 void StoredChunk::release_parity_stripes() {

@@ -35,7 +35,7 @@ class StoredChunk {
  private:
   struct Stripes {
     Bytes sealed_chunk;
-    std::map<std::uint8_t, Bytes> parity_stripes;
+    std::vector<Bytes> parity_stripes;  // By stripe index. Empty until one is computed.
   };
 
   ChunkHeader header_;
