@@ -28,6 +28,7 @@ void add_web_command(CLI::App& app, int& exit_code);
 // Measurement and planning.
 void add_plan_command(CLI::App& app, int& exit_code);
 void add_bench_command(CLI::App& app, int& exit_code);
+void add_rehearse_command(CLI::App& app, int& exit_code);
 
 // Operations.
 void add_preflight_command(CLI::App& app, int& exit_code);

@@ -27,6 +27,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   // Measurement and planning.
   add_plan_command(app, exit_code);
   add_bench_command(app, exit_code);
+  add_rehearse_command(app, exit_code);
 
   // Operations.
   add_status_command(app, exit_code);
