@@ -88,7 +88,7 @@ class EdgeRecorder final : public GrantRecorder {
       const bool is_held = player.address == address &&
                            !is_forgotten(now, player.receive_time,
                                          shard_.description.grace_period + player_silence_timeout);
-      player = {.address = address, .is_admitted = player.is_admitted && is_held};
+      player = {.address = address, .id = player.id, .is_admitted = player.is_admitted && is_held};
       grants_.erase(index);
     }
     if (update.send_time < player.send_time) return;

@@ -364,6 +364,26 @@ TEST_F(GracePeriodTest, AnAdmissionThatIsRepeatedOverAnotherTransportOvertakesNo
   }
 }
 
+TEST_F(GracePeriodTest, AnAdmissionThatIsHeldThroughASilenceOvertakesNobody) {
+  constexpr std::uint64_t first_id = 1;
+  for (const std::uint64_t second_id : {first_id, first_id + 1}) {
+    freeze_player(11s);
+    rejoin(11s);
+    const auto answer_update = [&](RunTime now, NodeIndex node, std::uint64_t id) {
+      trace_message(edge, now, Direction::received, node, PlayerUpdate{.player_id = id});
+      trace_message(edge, now, Direction::sent, node,
+                    EdgeStatus{.is_admitted = node == second_player});
+    };
+    answer_update(2s, second_player, first_id);
+    answer_update(11020ms, player, 0);
+    answer_update(12s, second_player, second_id);
+    answer_update(14s, player, 0);
+    admit_player(second_player, 12020ms);
+    EXPECT_EQ(find_violations("admission")["returning_player_overtaken"],
+              second_id == first_id ? 0 : 1);
+  }
+}
+
 TEST_F(GracePeriodTest, AnAcceptanceBelongsToTheProcessThatRequestedIt) {
   constexpr std::uint64_t replaced_id = 1;
   constexpr std::uint64_t new_id = 2;
