@@ -126,7 +126,11 @@ def test_installed_files_are_readable_with_a_strict_umask(deployment):
     finally:
         os.umask(previous_umask)
     paths = deployment.directory.glob("etc/*/fogrelay/*.toml")
-    assert {path.stat().st_mode & 0o777 for path in paths} == {0o644}
+    statuses = [(path.name == "origin.toml", path.stat()) for path in paths]
+    # The input's URL in origin.toml may have a key, so only the service's group reads it.
+    assert {
+        (is_origin, status.st_gid, status.st_mode & 0o777) for is_origin, status in statuses
+    } == {(True, 990, 0o640), (False, 990, 0o644)}
 
 
 def test_restored_keys_are_no_first_deployment(deployment, tmp_path):

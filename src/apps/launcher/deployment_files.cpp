@@ -361,7 +361,10 @@ class DeploymentWriter {
     if (has_etcd) add_etcd_member(machine);
     const server::OriginFile file = server::read_origin_config(table, {});
     server::validate_inputs(file.inputs);
-    add_track_ids(file, get_machine_directory(machine) / "origin.toml");
+    const fs::path config_path = get_machine_directory(machine) / "origin.toml";
+    add_track_ids(file, config_path);
+    // An input's URL may have a key. `deploy` gives the file to the service's group.
+    fs::permissions(config_path, fs::perms::others_read, fs::perm_options::remove);
   }
 
   // A new machine lacks the origin's own record of the ids. This record is among the keys, so that
