@@ -374,7 +374,7 @@ TEST_F(GracePeriodTest, AnAdmissionThatIsHeldThroughASilenceOvertakesNobody) {
       trace_message(edge, now, Direction::sent, node,
                     EdgeStatus{.is_admitted = node == second_player});
     };
-    answer_update(2s, second_player, first_id);
+    answer_update(4s, second_player, first_id);
     answer_update(11020ms, player, 0);
     answer_update(12s, second_player, second_id);
     answer_update(14s, player, 0);
