@@ -129,3 +129,64 @@ Three further changes were reviewed.
 ## Not reached in the second pass
 
 Overload, CMAF, the CDN fallback in a browser, modified clients, full disks under receipts, links with a delay, and all commits after `f02f8d14`.
+
+# Third pass: push ingest, the CDN, the library's URL and the defaults
+
+The programs were from `461ddedd`, in private network namespaces on a busy machine. The fixes of 15 to 20 were rerun on real processes.
+
+## Finds of the third pass
+
+| | Trigger | Result | Without the trigger | Fix |
+|---|---|---|---|---|
+| 15 | A DASH packager repeats an upload while the origin still has its first connection | The origin waits for that connection, and loses three segments of each track | Complete if the first connection closes | After 300 ms without a byte, the reader continues in another upload that has the same prefix |
+| 16 | A duplicate of a complete HLS segment is interrupted | It replaces the segment. Four segments are lost, and the playlist for 4 s | Complete if the duplicate completes | The same, at once |
+| 17 | An HLS packager repeats its initialization segment and its last segment | The origin takes that for a restart, and removes the other tracks' unread segments | Complete without the initialization segment | Open segments stay, and so do unread ones that started at most 1 s after the repeated one |
+| 18 | A pushed media playlist has absolute URLs, and a name without `.m3u8` | The key reaches viewers, the origin's log and `/status` | Status 400 with that suffix | The check also covers uploads that start with `#EXTM3U` |
+| 19 | `set-rollout` 0, then 100 | The library's HLS joins two partial frames, which damages up to 22 frames, for 5 of 5 players | Intact after a pause of the edges, which has skips | `FrameSource` restarts at a discontinuity that omits sequence numbers |
+| 20 | An app reopens the library's URL after the notice `waiting` | It counts as a polling client, and gets the stopped playlist instead of the CDN | A player that has not played redirects | The URL is always the multivariant playlist, which no client polls |
+| 21 | The `input` of a deployment has a push key, an RTMP key or a token | `/etc/fogrelay/origin.toml` has mode 0644 | `fogrelay up` writes 0600 | Mode 0640, with the service's group |
+
+For 17, removing nothing until the bytes differ was rejected: a restarted packager's first segment can equal the old one although its
+second does not. A wrong start: the first synthetic initialization segments had no `ftyp` box, so the origin let them expire, and every
+restart of an origin seemed to stop the stream.
+
+## What held in the third pass
+
+- **Push ingest**, as chunked DASH and HLS: reconnections, two packagers with equal bytes, a retry with other bytes, ten irregular paths
+  and five wrong keys. No response or stored object had wrong bytes. With three origins, killing each in turn cost no object, and
+  neither did pausing each, in DASH. A lone origin loses the uploads that start while it is down.
+- **The gateway of `fogrelay play`**, in both formats: every object arrived whole while the edges were dead or paused, the origin was dead or
+  paused, the match had ended, or the rollout changed six times. That also held while each CDN in turn closed connections, answered 503 or
+  stalled. A stall delayed objects by about 3 s. A CDN with other bytes caused an abort and no mixed object. No cookie or token reached a CDN.
+- **The library** gave equal CMAF objects under the rollout, pauses of the edges and faults of the origin, but aborted the DASH responses in
+  progress, also when it left the rollout. Its HLS had only source frames around dead edges, a restarted origin, a suspension and a break.
+- **Both pages in Chromium** stopped for 1 to 2 s when the edges died or paused, and for 5 to 6 s when the first CDN then did. A change of the
+  rollout left no second without a frame. They always returned.
+- **The rollout** selected the same accounts twice, outlasted the edges' crash and an empty disk, and caused no skip.
+- **Guards.** A modified fifth stream ended within 18 s with each scheduler down. One lease fell from six streams to three in 45 s, and stayed there
+  when all schedulers restarted. A stolen site's old controls had no effect, also on an edge or scheduler with an empty disk, and it got
+  nothing after a rotation. If the lone origin loses its disk while all servers restart and one of two sites is gone, nobody is admitted, as the runbook says.
+- **The dashboard** kept its samples and incidents through SIGKILL, and left an incident without an end if it was down then. `preflight` failed for a
+  paused origin, a dead edge, frozen joins and an idle fleet.
+- **Defaults.** Seven open or keyless inputs were refused. `fogrelay up` listened only on loopback. No document without a credential named a revoked
+  account, and token files had mode 0600 even over an existing file.
+
+## Observed and not changed
+
+- `preflight` exits with 0 at `set-rollout 0`, with a note, even if the cluster has no CDN.
+- `play --events` truncates an existing file, although `--output` refuses one.
+- `--output` has one partial frame where the player left the rollout, as at a skip, and its events name no gap there.
+- `sessions` can count one or two plays more than the events of a player that stops on SIGTERM. The player probably counts chunks after its output has ended.
+- The manual still warns that an origin cannot detect an outdated HLS initialization segment if the packager restarted while it was down.
+
+## Two changes of the checker
+
+| Change | Verdict |
+|---|---|
+| A new acceptance after a change of account (`8a3fe1ca`) | As strict: it only adds acceptances that an edge has sent. But the reset of a silent player also cleared its id, so a held admission counted as a new one, and could be reported as `returning_player_overtaken`. Now fixed, with a test |
+| Announcements from index records (`18b90b46`) | As strict, by reading. A record's predecessor is what an epoch start named, and records also cover match ends and other tracks. More announcements only remove excuses. An edge now sends one only on request, so a chunk that no player asks about stays unknown to the checker. `recovered_sequence` and records for fog nodes are not counted, and had no earlier equivalent |
+
+## Not reached in the third pass
+
+Firefox, HTTPS CDNs, signed overflow URLs in a page, cut links, load, push ingest with a ladder or HLS parts under faults, full disks,
+and forged receipts under faults.
