@@ -10,7 +10,7 @@ estimated, not built.
 | A manifest that contains the key | Refused, because every viewer would read it | Rewriting it: the stream would no longer equal the packager's |
 | An origin restarts | Initialization segments and multivariant playlists are kept on disk, because FFmpeg and shaka-packager upload them only when they start | Status 412, with which the protocol asks for them again: the stream would depend on the packager's support for it |
 | The packager restarted meanwhile | The stored MPD's `availabilityStartTime` differs, so the origin deletes those files, and names what it lacks | Serving them: they may belong to another encoder. HLS has no such id, so that risk remains there |
-| A packager restarts within 60 s | When a name recurs, the segments from before the last initialization segment are removed | Replacing each object at its upload: a chunked request precedes the upload, and would get the previous run's segment |
+| A packager restarts within 60 s | When a name recurs, the segments from before the last initialization segment are removed, except [those that a reconnection must keep](tests-of-0.4.0.md#finds-of-the-third-pass) | Replacing each object at its upload: a chunked request precedes the upload, and would get the previous run's segment |
 
 The HTTP server buffered each body, and so could neither forward a chunk at once nor check a key before the body. It now has
 an upload handler that decides from the head.
