@@ -17,10 +17,13 @@ Key128 derive_subscription_key(const ChannelKeys& channel_keys, const Ticket& ti
                                const Address& player_address) {
   // Messages carry an address without its transport.
   const Address endpoint{player_address.ip, player_address.port};
-  return truncate_key(derive_key(channel_keys.secret, "subscription",
-                                 {to_big_endian(ticket.serial), to_big_endian(ticket.stripe_index),
-                                  to_big_endian(ticket.node_time.count()),
-                                  to_big_endian(ticket.track_id.value), endpoint.to_bytes()}));
+  const auto holder_id = to_big_endian(ticket.holder_id);
+  return truncate_key(
+      derive_key(channel_keys.secret, "subscription",
+                 {to_big_endian(ticket.serial), to_big_endian(ticket.stripe_index),
+                  to_big_endian(ticket.node_time.count()), to_big_endian(ticket.track_id.value),
+                  endpoint.to_bytes(),
+                  ByteView{holder_id}.first(ticket.holder_id == 0 ? 0 : holder_id.size())}));
 }
 
 std::uint64_t derive_subscription_id(const Key128& key) {

@@ -319,6 +319,7 @@ void run_edge(EdgeFile file) {
 void run_scheduler(SchedulerFile file) {
   ServerHost host{file.host, file.keys, {Role::scheduler, file.config.site_id}};
   persist_disclosure_records(file.config, file.host.state_directory / "disclosed-nodes.json");
+  file.config.get_input_delay = [&host] { return host.get_loop().get_backlog_duration(); };
   file.config.receipt_key = load_receipt_key(file.host.state_directory);
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());

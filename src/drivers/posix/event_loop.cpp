@@ -216,6 +216,9 @@ class EventLoop::Implementation final : public Network {
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
   [[nodiscard]] TaskQueue& get_task_queue() { return task_queue_; }
   [[nodiscard]] const Address& get_local_address() const { return socket_->get_local_address(); }
+  [[nodiscard]] Duration get_backlog_duration() const {
+    return shedder_.get_backlog_duration(now_);
+  }
   [[nodiscard]] Duration get_input_age() const {
     return deferral_ ? now_ - deferral_->arrival_time : 0us;
   }
@@ -460,6 +463,7 @@ EventLoop::~EventLoop() {
 
 Network& EventLoop::get_network() { return *implementation_; }
 const Address& EventLoop::get_local_address() const { return implementation_->get_local_address(); }
+Duration EventLoop::get_backlog_duration() const { return implementation_->get_backlog_duration(); }
 Duration EventLoop::get_input_age() const { return implementation_->get_input_age(); }
 std::vector<Network*> EventLoop::list_filter_networks() {
   return implementation_->list_filter_networks();

@@ -72,6 +72,8 @@ class EventLoop {
   [[nodiscard]] const Address& get_local_address() const;
   // How long the deferred datagram that the node is handling has waited. Otherwise zero.
   [[nodiscard]] Duration get_input_age() const;
+  // How long the node has been reading without emptying its input queue. For the node's thread.
+  [[nodiscard]] Duration get_backlog_duration() const;
 
   // Drives `node` on the calling thread until request_stop(), then calls Node::shut_down. Call it
   // once. An exception from the node or a task propagates.

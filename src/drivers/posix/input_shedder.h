@@ -30,6 +30,9 @@ class InputShedder {
     shed_count_ += is_shed ? 1 : 0;
     return is_shed;
   }
+  [[nodiscard]] Duration get_backlog_duration(TimePoint now) const {
+    return now - std::min(now, backlog_time_);
+  }
   [[nodiscard]] std::uint64_t get_shed_count() const { return shed_count_; }
 
  private:

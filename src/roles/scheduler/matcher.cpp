@@ -38,7 +38,8 @@ Matcher::Matcher(const Settings& settings, FogPool& pool, TimePoint now,
 std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
   const auto needed_count =
       std::min<std::size_t>({request_.needed_count, data_stripe_count, max_count});
-  if (scopes_.empty() || !can_meet_claim(needed_count)) return {};
+  match_inherited(needed_count);
+  if (scopes_.empty() || (matches_.empty() && !can_meet_claim(needed_count))) return {};
   const std::optional<GroupRange> harder_groups = find_harder_groups();
   if (harder_groups) {
     const GroupRange usable_groups = std::exchange(groups_, *harder_groups);
@@ -77,6 +78,22 @@ bool Matcher::can_meet_claim(std::size_t needed_count) const {
                  needed_count *
                  (whole_slot_size - std::min(request_.slot_discount, whole_slot_size)) /
                  whole_slot_size);
+}
+
+void Matcher::match_inherited(std::size_t target_count) {
+  for (const auto& [node_id, index] : inherited_slots_) {
+    FogEntry& entry = *pool_.find_node(node_id);
+    if (matches_.size() == target_count || held_indices_[index] || entry.slot_count == 0 ||
+        entry.address.is_ipv4() != player_.address.is_ipv4() ||
+        std::ranges::count(entry.ready_stripe_indices, index) == 0 || !is_usable(entry) ||
+        !try_disclose_node(entry)) {
+      continue;
+    }
+    held_indices_.set(index);
+    held_nodes_.emplace_back(node_id, entry.location);
+    matches_.push_back({&entry, pool_.issue_ticket(now_, entry, index, false, request_), false,
+                        get_path_class(entry)});
+  }
 }
 
 void Matcher::match_needed(std::size_t target_count, bool should_spread) {

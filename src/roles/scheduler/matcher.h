@@ -37,11 +37,16 @@ class Matcher {
   // Call if this is the pool of the player's site. While it has idle slots, it then replaces the
   // stripes that the player takes from other pools.
   void replace_remote_nodes() { replaces_remote_nodes_ = true; }
+  // The player takes this slot of its predecessor first, although it is not free.
+  void inherit_slot(std::uint64_t node_id, std::uint8_t stripe_index) {
+    inherited_slots_.emplace_back(node_id, stripe_index);
+  }
   // Issues at most `max_count` tickets.
   [[nodiscard]] std::vector<Match> match_stripes(std::size_t max_count);
 
  private:
   [[nodiscard]] bool can_meet_claim(std::size_t needed_count) const;
+  void match_inherited(std::size_t target_count);
   // With `should_spread`, a node supplies only its share and a failure domain only its limit.
   void match_needed(std::size_t target_count, bool should_spread);
   void match_tier(Tier tier, std::size_t target_count, bool should_spread);
@@ -79,6 +84,7 @@ class Matcher {
   std::vector<std::pair<std::uint64_t, Location>> held_nodes_;
   std::vector<std::uint64_t> remote_node_ids_;  // Held, and not in this pool.
   bool replaces_remote_nodes_ = false;
+  std::vector<std::pair<std::uint64_t, std::uint8_t>> inherited_slots_;
   std::vector<Match> matches_;
   DisclosureLimiter* disclosure_limiter_ = nullptr;
   std::uint64_t account_id_ = 0;

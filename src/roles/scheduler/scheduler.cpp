@@ -7,10 +7,12 @@
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/grant_receipts.h"
+#include "roles/scheduler/holder_table.h"
 #include "roles/scheduler/introduction_tokens.h"
 #include "roles/scheduler/matcher.h"
 #include "roles/scheduler/pool_exchange.h"
 #include "roles/scheduler/reputation.h"
+#include "roles/scheduler/request_gate.h"
 #include "roles/scheduler/stream_service.h"
 #include "roles/scheduler/traffic_meter.h"
 #include "transport/site_list.h"
@@ -27,10 +29,12 @@ constexpr Duration disclosure_save_interval = 3s;
 constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
 constexpr Duration max_receipt_gap = 1s;  // Between the reports of that handover.
 constexpr Duration max_handover_extension = 30s;
-constexpr std::size_t max_grant_size = 90;  // With IPv6, and its share of the other fields.
+constexpr std::size_t max_grant_size = 96;  // With IPv6, and its share of the other fields.
 // Assignment::site_id and receipt_key, and either its lenders or the nodes that its grants replace.
-constexpr std::size_t max_referral_size = 102;
-constexpr double max_request_rate = 20'000;  // Beyond it, players' requests are dropped.
+constexpr std::size_t max_referral_size = 108;
+constexpr double max_credit_rate = RequestGate::max_request_rate;  // Of messages with receipts.
+// After an answer that lacks stripes. Only heartbeats can change the next one.
+constexpr Duration shortage_retry_delay = 250ms;
 constexpr std::size_t max_listed_node_count = 128;
 
 ChannelServerOptions make_server_options(const SchedulerConfig& config) {
@@ -97,6 +101,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     pool_.withdraw_silent_nodes(now);
     reputation_.remove_expired(now);
     streams_.remove_expired(now);
+    holders_.remove_expired(now);
     save_disclosure_records(now);
     registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this),
                              site_list_.get_cluster().site_list_version);
@@ -142,6 +147,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                     reputation_.get_lost_stripe_count());
     sink.add_count("scheduler_assignments_total", "Assignment requests answered.",
                    assignment_count_);
+    sink.add_count("scheduler_refused_requests_total",
+                   "Assignment requests that got a retry time because of an overload.",
+                   refusal_count_);
     sink.add_count("scheduler_tickets_total", "Tickets issued.", ticket_count_);
     sink.add_count("scheduler_referrals_total", "Answers that named other pools as lenders.",
                    referral_count_);
@@ -198,6 +206,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     FixedTokenBucket<200, 16> receipts;          // Messages. It also limits a fog node.
     FixedTokenBucket<10, 128> further_receipts;  // Of a node with thousands of subscribers.
     FixedTokenBucket<50, 150> introductions;
+    TimePoint answer_time = infinite_past;  // These two are of the last AssignmentRequest.
+    std::uint32_t request_id = 0;
   };
 
   void save_disclosure_records(TimePoint now) {
@@ -225,7 +235,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     if (const auto* receipts = std::get_if<FinalReceipts>(&*message)) {
       return handle_final_receipts(now, peer, *receipts);
     }
-    if (sender.role == PeerRole::viewer && !request_limit_.try_consume_tokens(now, 1)) return;
     if (const auto* heartbeat = std::get_if<Heartbeat>(&*message)) {
       if (sender.role == PeerRole::fog) handle_heartbeat(now, peer, *heartbeat);
     } else if (const auto* poll = std::get_if<PoolReport>(&*message)) {
@@ -237,7 +246,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
       handle_request(now, peer, *request);
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
-      if (try_consume_report(now, peer)) {
+      if (try_consume_report(now, peer) &&
+          gate_.try_accept_message(now, config_.get_input_delay())) {
         reputation_.handle_report(now, sender.id, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
         traffic_.handle_report(
@@ -259,7 +269,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   // The node repeats the receipts that a limit drops.
   void handle_receipt_report(TimePoint now, PeerIndex peer, const ReceiptReport& report) {
     const Peer& node = server_.get_peer(peer);
-    if (node.role != PeerRole::fog) return;
+    if (node.role != PeerRole::fog || config_.get_input_delay() > RequestGate::max_input_delay)
+      return;
     if (!try_consume_receipts(now, peer) &&
         !(viewer_limits_[peer].further_receipts.try_consume_token(now) &&
           further_credit_limit_.try_consume_tokens(now, 1))) {
@@ -403,8 +414,42 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     return is_alive ? std::optional{entry->node_id} : std::nullopt;
   }
 
+  void refuse_request(TimePoint now, PeerIndex peer, const AssignmentRequest& request) {
+    ++refusal_count_;
+    send_assignment(now, peer,
+                    {.request_id = request.request_id,
+                     .is_draining = is_draining_,
+                     .retry_after = gate_.reserve_retry(now, request.needed_count),
+                     .is_refused = true},
+                    {}, {});
+  }
+
+  [[nodiscard]] std::vector<HeldSlot> list_slots(const AssignmentRequest& request,
+                                                 const std::vector<Match>& matches) {
+    std::vector<HeldSlot> slots;
+    const std::size_t held_count =
+        std::min(request.held_node_ids.size(), request.held_stripe_indices.size());
+    slots.reserve(held_count + matches.size());
+    for (std::size_t index = 0; index < held_count; ++index) {
+      if (const FogEntry* entry = pool_.find_node(request.held_node_ids[index]))
+        slots.push_back({entry->peer, request.held_stripe_indices[index]});
+    }
+    for (const Match& match : matches)
+      slots.push_back({match.entry->peer, match.ticket.stripe_index});
+    return slots;
+  }
+
   void handle_request(TimePoint now, PeerIndex peer, const AssignmentRequest& request) {
     const Peer& player = server_.get_peer(peer);
+    const Duration input_delay = config_.get_input_delay();
+    // The player has repeated a request that was still queued, and accepts that one's answer.
+    if (input_delay > 0us && request.request_id == viewer_limits_[peer].request_id &&
+        now - input_delay < viewer_limits_[peer].answer_time) {
+      return;
+    }
+    viewer_limits_[peer].request_id = request.request_id;
+    viewer_limits_[peer].answer_time = now;
+    if (!gate_.try_accept_message(now, input_delay)) return refuse_request(now, peer, request);
     if (request.held_node_ids.size() + request.excluded_node_ids.size() > max_listed_node_count ||
         !is_admitted_to_current_match(config_, now, player.id, request.lease)) {
       return;
@@ -425,8 +470,17 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     Matcher matcher{settings_, pool_, now, request, home};
     if (has_local_pools && is_local_player) matcher.replace_remote_nodes();
     matcher.limit_disclosure(disclosure_limiter_, player.id);
-    const std::vector<Match> matches =
+    HolderTable::Holder& holder =
+        holders_.record_request(now, parse_lease(request.lease).value_or(Lease{}));
+    for (const HeldSlot& slot : holder.get_inherited_slots(now)) {
+      if (const auto node_id = find_live_node(now, slot.node))
+        matcher.inherit_slot(*node_id, slot.stripe_index);
+    }
+    std::vector<Match> matches =
         matcher.match_stripes(static_cast<std::size_t>(ticket_limit.get_token_count(now)));
+    for (Match& match : matches) match.ticket.holder_id = holder.get_id();
+    holder.set_slots(now, list_slots(request, matches));
+    if (matches.size() < request.needed_count) assignment.retry_after = shortage_retry_delay;
     ticket_limit.consume_tokens(now, std::ssize(matches));
     ++assignment_count_;
     ticket_count_ += matches.size();
@@ -510,11 +564,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                          random_, lenders_,        ledger_.get_quotas()};
   IntroductionTokens introduction_tokens_{
       truncate_key(derive_key(config_.random_seed, "introduction"))};
-  TokenBucket request_limit_{max_request_rate * config_.rate_limit_ratio,
-                             max_request_rate* config_.rate_limit_ratio / 4};
-  TokenBucket credit_limit_ = request_limit_;  // So that receipts delay no join.
+  HolderTable holders_{truncate_key(derive_key(config_.receipt_key, "holder"))};
+  RequestGate gate_{config_.rate_limit_ratio};
+  // Separate from the gate's limit, so that receipts delay no join.
+  TokenBucket credit_limit_{max_credit_rate * config_.rate_limit_ratio,
+                            max_credit_rate* config_.rate_limit_ratio / 4};
   // Any node can claim to be large, so its further reports must not displace those of others.
-  TokenBucket further_credit_limit_{max_request_rate / 4, max_request_rate / 16};
+  TokenBucket further_credit_limit_{max_credit_rate / 4, max_credit_rate / 16};
   std::vector<ViewerLimits> viewer_limits_;
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;
@@ -526,6 +582,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   std::optional<TimePoint> handover_end_time_;  // See credit_handover_duration.
   std::size_t viewer_count_ = 0;                // Of open channels.
   std::uint64_t assignment_count_ = 0;
+  std::uint64_t refusal_count_ = 0;
   std::uint64_t ticket_count_ = 0;
   std::uint64_t referral_count_ = 0;
   std::uint64_t heartbeat_count_ = 0;

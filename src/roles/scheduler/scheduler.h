@@ -20,6 +20,8 @@ class Reputation;
 struct SchedulerConfig : ServerConfig {
   std::uint32_t site_id = 0;
   double rate_limit_ratio = 1;  // Multiplies the limits on handshakes and requests.
+  // At most how long the datagram that is being handled has waited in the driver's input queue.
+  std::function<Duration()> get_input_delay = [] { return Duration{}; };
   std::shared_ptr<const PrefixTable> prefix_table = std::make_shared<PrefixTable>();
   Key256 receipt_key{};                              // Must outlast a restart; see DeliveryLedger.
   std::vector<DisclosureRecord> disclosure_records;  // Of the previous process.

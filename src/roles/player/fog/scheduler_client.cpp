@@ -9,6 +9,11 @@ namespace fogrelay::player {
 namespace {
 
 constexpr Duration min_backoff = 150ms;
+// The players of a failed node notice it together, and a power cut takes several of their nodes.
+constexpr Duration failure_jitter = 200ms;
+constexpr Duration extra_failure_delay = 1500ms;  // If extra stripes have replaced the failed ones.
+constexpr Duration min_answer_timeout = 350ms;    // Above RequestGate::max_input_delay.
+constexpr Duration max_retry_delay = 10s;
 constexpr Duration max_backoff = 8s;
 constexpr Duration starved_search_interval = 1s;
 constexpr Duration extra_search_interval = 20s;
@@ -33,7 +38,7 @@ SchedulerClient::SchedulerClient(const PlayerConfig& config, SiteSelector& sites
 }
 
 void SchedulerClient::set_sites(const std::vector<Site>& sites) {
-  if (schedulers_.set_own_sites(sites)) next_search_time_ = infinite_past;
+  if (schedulers_.set_own_sites(sites)) next_search_time_ = retry_time_ = infinite_past;
   request_.reset();
 }
 
@@ -62,7 +67,8 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
   if (assignment->site_id) sites_.confirm_home_site(now, *assignment->site_id);
   const Duration rtt = now - scheduler->get_request_time();
   // A late answer may name nodes that have failed since.
-  if (is_pending && rtt <= max_answer_age) handle_assignment(now, *scheduler, *assignment);
+  if (is_pending && now - request_->start_time <= max_answer_age)
+    handle_assignment(now, *scheduler, *assignment);
   // Without the samples of late answers, all would be late on a path that has become longer.
   if (assignment->is_last) scheduler->add_rtt_sample(rtt);
   return true;
@@ -70,6 +76,14 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
 
 void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& scheduler,
                                         const Assignment& assignment) {
+  if (assignment.retry_after > 0us) {
+    retry_time_ = now + scale_duration(std::min(assignment.retry_after, max_retry_delay),
+                                       1 + random_.generate_fraction() / 4);
+  }
+  if (assignment.is_refused && !assignment.is_draining) {
+    request_->state = RequestState::refused;
+    return;
+  }
   for (FogGrant grant : assignment.grants) {
     grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
     scheduler.request_introduction(grant);
@@ -78,7 +92,8 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   }
   request_->received_grant_count += static_cast<std::uint32_t>(assignment.grants.size());
   if (assignment.is_last) request_->expected_grant_count = assignment.grant_count;
-  if (request_->expected_grant_count == request_->received_grant_count) {
+  if (request_->expected_grant_count &&
+      request_->received_grant_count >= *request_->expected_grant_count) {
     request_->state = RequestState::answered;
     answer_time_ = now;
   }
@@ -108,12 +123,17 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
     backoff_ = 0us;
     next_search_time_ = now + min_backoff;
   }
+  if (request_ && request_->state == RequestState::refused) {
+    request_.reset();
+    next_search_time_ = now;
+  }
   if (request_) {
     const SchedulerConnection& asked = schedulers_[request_->scheduler_index];
-    if (request_->state == RequestState::pending &&
-        now - asked.get_request_time() < 2 * asked.get_retry_timeout() + 50ms) {
+    const Duration timeout =
+        std::max(2 * asked.get_retry_timeout() + 50ms,
+                 !asked.has_keys() ? 0us : (request_->is_retry ? 2 : 1) * min_answer_timeout);
+    if (request_->state == RequestState::pending && now - asked.get_request_time() < timeout)
       return;
-    }
   } else {
     if (is_batched && fog_.get_supply().live != fog_.get_supply().expected) return;
     if (!can_search_ || !is_search_due(now, planner)) return;
@@ -134,6 +154,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   const bool lacks_extras = request.extra_count < config_.cluster->settings.max_extra_stripes;
   // A complete player asks too, since its site may have changed or its pool may have room again.
   const bool should_ask = !request_ || request.needed_count > 0 || lacks_extras;
+  const std::optional<Request> previous = request_;
   request_ = should_ask ? plan_request(now, request.needed_count > 0) : std::nullopt;
   if (!request_) {
     end_search(now, request.needed_count == 0);
@@ -143,7 +164,13 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   if (request.held_node_ids.empty() && is_starved) request.claim = SlotClaim::complete;
   request.nat_type = detect_nat_type(home_edge).value_or(NatType{});
   SchedulerConnection& scheduler = schedulers_[request_->scheduler_index];
-  request.request_id = scheduler.request_id = ++request_id_;
+  // The answer to the previous request may only be delayed.
+  const bool keeps_id = previous && previous->state == RequestState::pending &&
+                        previous->scheduler_index == request_->scheduler_index &&
+                        now - previous->start_time < max_answer_age / 2;
+  request_->start_time = keeps_id ? previous->start_time : now;
+  if (!keeps_id) scheduler.request_id = ++request_id_;
+  request.request_id = scheduler.request_id;
   while (!request.excluded_node_ids.empty() &&
          encode_control_message(request).size() > scheduler.get_path().get_message_limit()) {
     request.excluded_node_ids.pop_back();
@@ -155,14 +182,25 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
 bool SchedulerClient::is_search_due(TimePoint now, const DirectPlanner& planner) {
   if (std::exchange(failure_count_, fog_.get_failure_count()) != fog_.get_failure_count()) {
     backoff_ /= 4;
-    next_search_time_ = std::min(next_search_time_, end_time_ + std::max(min_backoff, backoff_));
+    const Duration delay = fog_.get_supply().expected.count() >= data_stripe_count
+                               ? random_.add_jitter(extra_failure_delay)
+                               : scale_duration(failure_jitter, random_.generate_fraction());
+    next_search_time_ = std::min(
+        next_search_time_, std::max(now + delay, end_time_ + std::max(min_backoff, backoff_)));
+    has_failure_ = true;
   }
   if (fog_.take_path_recovery()) {
     backoff_ = 0us;
     next_search_time_ = now;
   }
   const TimePoint need_time = planner.is_starved() ? now : planner.get_shortage_time();
-  return now >= next_search_time_ || need_time > end_time_ + starved_search_interval;
+  if (now < retry_time_ ||
+      (now < next_search_time_ && need_time <= end_time_ + starved_search_interval) ||
+      (has_failure_ && !planner.is_starved() && !search_limit_.try_consume_token(now))) {
+    return false;
+  }
+  has_failure_ = false;
+  return true;
 }
 
 std::optional<SchedulerClient::Request> SchedulerClient::plan_request(TimePoint now,
@@ -222,7 +260,7 @@ std::optional<NatType> SchedulerClient::detect_nat_type(const Connection& home_e
 
 void SchedulerClient::restart_search() {
   request_.reset();
-  has_searched_ = false;
+  has_searched_ = has_failure_ = false;
   was_satisfied_ = true;
   backoff_ = 0us;
   next_search_time_ = infinite_past;

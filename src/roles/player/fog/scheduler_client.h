@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/fixed_token_bucket.h"
 #include "policy/site_locator.h"
 #include "roles/player/edges/direct_planner.h"
 #include "roles/player/fog/fog_sources.h"
@@ -45,11 +46,12 @@ class SchedulerClient {
   [[nodiscard]] bool has_searched() const { return has_searched_; }
 
  private:
-  enum class RequestState : std::uint8_t { pending, answered, lost };
+  enum class RequestState : std::uint8_t { pending, answered, refused, lost };
   struct Request {
     std::size_t scheduler_index = 0;
     bool is_retry = false;
     RequestState state = RequestState::pending;
+    TimePoint start_time;  // When a request with its id was first sent.
     std::uint32_t received_grant_count = 0;
     std::optional<std::uint32_t> expected_grant_count;
   };
@@ -79,11 +81,14 @@ class SchedulerClient {
   TimePoint start_time_ = infinite_future;
   bool has_searched_ = false;
   bool was_satisfied_ = true;  // By the last search.
+  bool has_failure_ = false;   // A source has failed since the last search.
   bool was_starved_ = false;
   Duration backoff_{};
   TimePoint answer_time_ = infinite_past;
   TimePoint end_time_ = infinite_past;
   TimePoint next_search_time_ = infinite_past;
+  TimePoint retry_time_ = infinite_past;    // From Assignment::retry_after.
+  FixedTokenBucket<1200, 2> search_limit_;  // Of the searches for needed stripes after failures.
 };
 
 }  // namespace fogrelay::player

@@ -126,11 +126,13 @@ TimePoint NodeHost::read_socket_buffer(TimePoint now) {
       std::max(now, now_) + std::clamp(now - now_, min_receive_duration, max_receive_duration);
   auto datagram = socket_buffer_.begin();
   for (; datagram != socket_buffer_.end() && now < end_time; ++datagram) {
+    input_delay_ = now - datagram->arrival_time;
     hand_over_datagram(now, services_.plan.world.find_node(datagram->source).value_or(node_),
                        datagram->source, datagram->bytes);
     socket_buffer_size_ -= get_buffered_size(datagram->source, datagram->bytes.size());
     if (cpu_budget_) now = get_output_time();
   }
+  input_delay_ = 0us;
   socket_buffer_.erase(socket_buffer_.begin(), datagram);
   if (!cpu_budget_) socket_buffer_.shrink_to_fit();
   return now;
@@ -297,9 +299,11 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation,
       server_->persist_index(config);
       return edge::create_edge(share_config(std::move(config)), network, now);
     }
-    case Role::scheduler:
-      return scheduler::create_scheduler(share_config(create_scheduler_config(plan, incarnation)),
-                                         network, now);
+    case Role::scheduler: {
+      scheduler::SchedulerConfig config = create_scheduler_config(plan, incarnation);
+      config.get_input_delay = [this] { return input_delay_; };
+      return scheduler::create_scheduler(share_config(std::move(config)), network, now);
+    }
     case Role::fog:
       return fog::create_fog_node(create_fog_config(plan, incarnation), network, now);
     default:
@@ -357,7 +361,7 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
     return counters_.count_packet(LinkOutcome::socket_overflow);
   }
   socket_buffer_size_ += get_buffered_size(source, datagram.size());
-  socket_buffer_.push_back({source, {datagram.begin(), datagram.end()}});
+  socket_buffer_.push_back({source, {datagram.begin(), datagram.end()}, envelope.time});
 }
 
 void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Address& source,

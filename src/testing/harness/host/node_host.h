@@ -68,6 +68,7 @@ class NodeHost final : private Network, private PlayerOutput {
   struct BufferedDatagram {
     Address source;
     Bytes bytes;
+    TimePoint arrival_time;
   };
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void send_from_alternate_port(const Address& destination, ByteView datagram) override;
@@ -152,6 +153,7 @@ class NodeHost final : private Network, private PlayerOutput {
   std::uint32_t session_index_ = 0;
   std::vector<BufferedDatagram> socket_buffer_;  // Fills while the node does not run.
   std::size_t socket_buffer_size_ = 0;
+  Duration input_delay_{};                 // Of the buffered datagram that the role is handling.
   std::unique_ptr<CpuQuota> cpu_quota_;    // Null without a cpu_limit.
   std::unique_ptr<CpuBudget> cpu_budget_;  // Null without a core count.
   Histogram* request_counts_ = nullptr;    // Of an edge; see edge_request_key.

@@ -94,6 +94,7 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     edge_configs_.emplace_back(&edge, edge_config);
     auto scheduler_config = make_config<scheduler::SchedulerConfig>();
     scheduler_config.site_id = site.id;
+    scheduler_config.get_input_delay = [this] { return scheduler_input_delay; };
     scheduler.node = scheduler::create_scheduler(scheduler_config, scheduler, now_);
   }
   for (std::uint32_t index = 0; index < fog_count; ++index) add_fog_node();

@@ -150,6 +150,7 @@ class SmallCluster {
   [[nodiscard]] TimePoint get_time() const { return now_; }
   // For EdgeConfig::observe_player of each edge.
   std::function<void(std::uint32_t site_id, const edge::PlayerSample& sample)> observe_player;
+  Duration scheduler_input_delay{};  // The result of each SchedulerConfig::get_input_delay.
   void run_for(Duration duration);
   void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
 
