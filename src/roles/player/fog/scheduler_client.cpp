@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wire/credentials.h"
+#include "wire/rehearsal.h"
 
 namespace fogrelay::player {
 namespace {
@@ -113,8 +114,10 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
 
 void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
                                  const DirectPlanner& planner, std::uint32_t batch_size) {
-  fog_.get_receipt_signer().match_tag =
-      compute_match_tag(parse_lease(lease).value_or(Lease{}).match);
+  const Lease content = parse_lease(lease).value_or(Lease{});
+  fog_.get_receipt_signer().match_tag = is_rehearsal_viewer(content.viewer_id)
+                                            ? rehearsal_match_tag
+                                            : compute_match_tag(content.match);
   const bool is_batched = batch_size < data_stripe_count;
   const bool is_starved = planner.is_starved();
   if (!std::exchange(was_starved_, is_starved) && is_starved) {
