@@ -8,5 +8,6 @@ export default [
     files: ["web/**"],
     languageOptions: { globals: globals.browser },
   },
+  { files: ["web/node/**"], languageOptions: { globals: globals.node } },
   { ignores: ["web/**"], languageOptions: { globals: { ...globals.browser, ...globals.node } } },
 ];

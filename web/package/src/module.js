@@ -21,7 +21,7 @@ export class PlayerModule {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #timeoutTime = Infinity;
-  #memory = new Uint8Array(); // It becomes empty when the memory grows.
+  #memory = new Uint8Array();
   #hasTrapped = false;
   #handleMessage;
 
@@ -110,7 +110,8 @@ export class PlayerModule {
   #writeInput(bytes, prefix = "") {
     if (this.#hasTrapped) return;
     const address = this.#exports.allocateInput(prefix.length + bytes.length);
-    if (this.#memory.length === 0) this.#memory = new Uint8Array(this.#exports.memory.buffer);
+    const { buffer } = this.#exports.memory; // Growth replaces it, and Node.js 8 does not detach the old one.
+    if (this.#memory.buffer !== buffer) this.#memory = new Uint8Array(buffer);
     for (let index = 0; index < prefix.length; index++) this.#memory[address + index] = prefix.charCodeAt(index);
     this.#memory.set(bytes, address + prefix.length);
   }
