@@ -11,7 +11,7 @@ enum class Scope : std::uint8_t {
   standing,   // Feeds and direct stripes.
   load,       // Their repairs too.
   committed,  // What admitted players lack too, and `reserve_share` of the reserve for a cut.
-  entitled,   // The entitlements too. These classes are joins, which also need no debt.
+  entitled,   // The entitlements too. These classes are joins, which a shortage stops.
 };
 
 struct DemandLimits {
@@ -45,12 +45,12 @@ const DemandLimits& get_limits(Demand demand) {
   return demand_limits.at(static_cast<std::size_t>(demand));
 }
 
-std::optional<BudgetReason> find_obstacle(Demand demand, const EdgeConditions& conditions) {
+std::optional<BudgetReason> find_refusal_reason(Demand demand, const EdgeConditions& conditions) {
   if (demand >= Demand::restore && !conditions.is_available) return BudgetReason::unavailable;
   if (get_limits(demand).scope != Scope::entitled) return std::nullopt;
   if (!conditions.is_warm) return BudgetReason::warming_up;
   if (conditions.are_joins_frozen && demand != Demand::restart) return BudgetReason::frozen;
-  return conditions.has_debt ? std::optional{BudgetReason::debt} : std::nullopt;
+  return conditions.has_shortage ? std::optional{BudgetReason::shortage} : std::nullopt;
 }
 
 ByteRate get_taken_rate(Demand demand, const LoadSnapshot& snapshot) {
@@ -59,6 +59,7 @@ ByteRate get_taken_rate(Demand demand, const LoadSnapshot& snapshot) {
   if (limits.scope == Scope::load) return snapshot.standing_rate + snapshot.grant_repair_rate;
   ByteRate rate = snapshot.committed - snapshot.cut_reserve * (1 - limits.reserve_share);
   rate += limits.scope == Scope::entitled ? snapshot.entitlement_reserve : snapshot.switching_rate;
+  if (limits.scope == Scope::entitled) rate += snapshot.conditions.shortfall_rate;
   if (demand == Demand::join) rate += snapshot.conditions.foreign_rate + snapshot.uncertain_rate;
   return rate;
 }
@@ -72,7 +73,7 @@ bool AdmissionPolicy::is_shed(Demand demand, Duration backlog) const {
 
 Budget AdmissionPolicy::get_budget(Demand demand, const LoadSnapshot& snapshot) const {
   const EdgeConditions& conditions = snapshot.conditions;
-  if (const std::optional<BudgetReason> reason = find_obstacle(demand, conditions))
+  if (const std::optional<BudgetReason> reason = find_refusal_reason(demand, conditions))
     return {{}, *reason};
   if (is_shed(demand, conditions.backlog)) return {{}, BudgetReason::backlog};
 

@@ -23,12 +23,15 @@ enum class Demand : std::uint8_t {
 
 struct EdgeConditions {
   ByteRate foreign_rate;      // Kept free for other edges' players.
+  ByteRate shortfall_rate;    // Kept free for this edge's players that lack what they may claim.
   Duration backlog{};         // Of the stripes that are queued for players.
   Duration stream_backlog{};  // Up to this much of it is a peak, which drains by itself.
   bool is_available = true;   // Current with the origin, and not draining.
   bool is_warm = true;        // Its players and the other edges have reported since it was not.
   bool are_joins_frozen = false;
-  bool has_debt = false;  // An admitted player, here or at another edge, lacks what it may claim.
+  // The edge is overloaded or has withdrawn stripes, or all edges together lack the capacity for
+  // their admitted players.
+  bool has_shortage = false;
 };
 
 struct LoadSnapshot {
@@ -44,7 +47,14 @@ struct LoadSnapshot {
   ByteRate uncertain_rate;                   // That may turn out to be committed too.
 };
 
-enum class BudgetReason : std::uint8_t { capacity, backlog, unavailable, warming_up, frozen, debt };
+enum class BudgetReason : std::uint8_t {
+  capacity,
+  backlog,
+  unavailable,
+  warming_up,
+  frozen,
+  shortage
+};
 
 struct Budget {
   ByteRate rate;          // Never negative.

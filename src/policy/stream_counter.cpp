@@ -20,20 +20,23 @@ constexpr std::size_t min_start_limit = 32;
 constexpr std::size_t max_stream_count_per_viewer = 800;
 constexpr std::size_t max_total_stream_count = 1'000'000;
 // Long-term means of one lease, over all edges. An unmodified player whose downlink fails
-// repeatedly takes up to 3 streams and 1.2 home edges.
-constexpr double max_sent_stream_count = 3.75;
+// repeatedly takes up to 3 streams and 1.2 home edges, but needs only those of its home edge.
+constexpr double max_sent_stream_count = 2;
 constexpr double max_home_count = 1.75;
 // A player that hears no edge requests everything from several, for up to the grace period.
-constexpr double burst_stream_seconds = 75;
+constexpr double burst_stream_seconds = 40;
+constexpr double burst_home_seconds = 75;
+constexpr Duration max_throttle_duration = 1h;
 
-// A token bucket, stored as the time at which it is full. `rate` is in streams. Returns false, with
-// no effect, if one claim interval of `stream_count` streams exceeds it.
-bool try_charge_claim(TimePoint now, TimePoint& refill_time, double stream_count, double rate) {
-  const TimePoint time =
-      std::max(now, refill_time) + scale_duration(stream_claim_interval, stream_count / rate);
-  if (time - now > from_seconds(burst_stream_seconds / rate)) return false;
-  refill_time = time;
-  return true;
+// A token bucket, stored as the time at which it is full. Charges one claim interval of `count`,
+// and returns how long `rate` takes to repay what exceeds `burst_seconds`.
+Duration charge_claim(TimePoint now, TimePoint& refill_time, double count, double rate,
+                      double burst_seconds) {
+  const TimePoint limit = now + from_seconds(burst_seconds / rate);
+  refill_time =
+      std::min(limit + max_throttle_duration,
+               std::max(now, refill_time) + scale_duration(stream_claim_interval, count / rate));
+  return std::max(0us, refill_time - limit);
 }
 
 }  // namespace
@@ -51,7 +54,7 @@ StreamReport StreamCounter::handle_report(TimePoint now, const StreamReport& rep
   return reply;
 }
 
-StreamVerdict StreamCounter::add_claim(TimePoint now, const StreamClaim& claim) {
+StreamVerdict StreamCounter::add_claim(TimePoint now, StreamClaim& claim) {
   const bool is_full = stream_count_ >= max_total_stream_count;
   if (is_full && !streams_.contains(claim.viewer_id)) return StreamVerdict::none;
   std::vector<Stream>& streams = streams_[claim.viewer_id];
@@ -79,18 +82,25 @@ StreamVerdict StreamCounter::add_claim(TimePoint now, const StreamClaim& claim) 
       std::ranges::count_if(streams, is_earlier_and_running) >= claim.max_stream_count) {
     return StreamVerdict::too_many_streams;
   }
-  const bool is_within_allowance =
-      try_charge_claim(now, stream->stripe_refill_time,
-                       static_cast<double>(claim.stripe_count) / data_stripe_count,
-                       max_sent_stream_count) &&
-      try_charge_claim(now, stream->home_refill_time, claim.is_home ? 1 : 0, max_home_count);
-  return is_within_allowance ? StreamVerdict::none : StreamVerdict::overused_lease;
+  if (claim.is_home) {
+    TimePoint refill_time = stream->home_refill_time;  // A session that ends is not charged.
+    if (charge_claim(now, refill_time, 1, max_home_count, burst_home_seconds) > 0us)
+      return StreamVerdict::overused_lease;
+    stream->home_refill_time = refill_time;
+  }
+  const Duration overdraft = charge_claim(
+      now, stream->stripe_refill_time, static_cast<double>(claim.stripe_count) / data_stripe_count,
+      max_sent_stream_count, burst_stream_seconds);
+  if (claim.is_home || claim.stripe_count == 0 || overdraft == 0us) return StreamVerdict::none;
+  claim.throttle_ms = static_cast<std::uint32_t>(overdraft / 1ms);
+  return StreamVerdict::excess_stripes;
 }
 
 void StreamCounter::remove_expired(TimePoint now) {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     stream_count_ -= std::erase_if(entry->second, [&](const Stream& stream) {
-      return now - stream.update_time > stream_timeout;
+      return now - stream.update_time > stream_timeout &&
+             stream.stripe_refill_time <= now + from_seconds(burst_stream_seconds);
     });
     entry = entry->second.empty() ? streams_.erase(entry) : std::next(entry);
   }

@@ -14,7 +14,7 @@ namespace fogrelay::inline policy {
 // application or a change of device never stops a stream.
 class StreamCounter {
  public:
-  // Returns the claims of `report` whose sessions must end, each with its verdict.
+  // Returns the claims of `report` whose sessions must end or be throttled, each with its verdict.
   [[nodiscard]] StreamReport handle_report(TimePoint now, const StreamReport& report);
   // Call about every second.
   void remove_expired(TimePoint now);
@@ -28,7 +28,8 @@ class StreamCounter {
     TimePoint stripe_refill_time = infinite_past;
     TimePoint home_refill_time = infinite_past;
   };
-  [[nodiscard]] StreamVerdict add_claim(TimePoint now, const StreamClaim& claim);
+  // Sets claim.throttle_ms with StreamVerdict::excess_stripes.
+  [[nodiscard]] StreamVerdict add_claim(TimePoint now, StreamClaim& claim);
 
   std::unordered_map<std::uint64_t, std::vector<Stream>> streams_;  // By viewer.
   std::size_t stream_count_ = 0;

@@ -52,12 +52,20 @@ void StreamEvidence::add_repair(TimePoint now, std::uint32_t stripe_count) {
   has_evidence_ = true;
 }
 
-std::optional<RunningStream> StreamEvidence::take_claim(StreamClaim claim,
+void StreamEvidence::set_direct_count(TimePoint now, std::uint32_t stripe_count) {
+  direct_duration_ += std::exchange(direct_count_, stripe_count) * (now - direct_time_);
+  direct_time_ = now;
+}
+
+std::optional<RunningStream> StreamEvidence::take_claim(TimePoint now, StreamClaim claim,
                                                         Duration chunk_interval) {
   if (std::exchange(has_delayed_update_, false) && delayed_claim_count_ < max_delayed_claim_count)
     ++delayed_claim_count_;
-  claim.stripe_count += static_cast<std::uint32_t>(std::exchange(repair_count_, 0) *
-                                                   chunk_interval / stream_claim_interval);
+  set_direct_count(now, direct_count_);
+  const Duration duration =
+      std::exchange(direct_duration_, {}) + std::exchange(repair_count_, 0) * chunk_interval;
+  claim.stripe_count =
+      static_cast<std::uint32_t>((duration + stream_claim_interval / 2) / stream_claim_interval);
   const bool is_running = std::exchange(has_evidence_, false) || claim.stripe_count > 0;
   if (!is_running || run_time_ == infinite_past) return std::nullopt;
   return RunningStream{claim, start_time_, run_time_};

@@ -59,6 +59,8 @@ Bytes LeaseIssuer::refresh_lease(const ServerConfig& config, TimePoint now, cons
   lease.expiry = wall_time + lease_lifetime;
   lease.track_id = track_id;
   lease.player_id = player_id;
+  lease.start_time = start_time;
+  lease.predecessor_player_id = predecessor_player_id;
   return issue_lease(select_secret(*config.keys, viewer), lease);
 }
 

@@ -17,7 +17,9 @@ class LeaseIssuer {
   [[nodiscard]] Bytes refresh_lease(const ServerConfig& config, TimePoint now, const Peer& viewer,
                                     bool is_required, TrackId track_id = {});
 
-  std::uint64_t player_id = 0;  // As in Lease.
+  std::uint64_t player_id = 0;  // These three are as in Lease.
+  Duration start_time{};
+  std::uint64_t predecessor_player_id = 0;
 
  private:
   TimePoint issue_time_ = infinite_past;

@@ -60,6 +60,12 @@ struct RenditionExclusion {
   Bitrate max_rate;
 };
 
+// Proves to every edge since when a player has waited.
+struct QueueTicket {
+  Duration start_time{};  // Since the Unix epoch.
+  std::uint64_t mac = 0;  // It also covers the viewer and the player.
+};
+
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
   Duration send_time{};  // On the player's clock; EdgeStatus echoes it.
@@ -111,6 +117,8 @@ struct PlayerUpdate {
   std::optional<RenditionExclusion> exclusion;
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count, for any tracks.
   std::optional<MatchId> match;              // EdgeStatus::match at the session's admission.
+  std::optional<QueueTicket> queue_ticket;   // The latest, until the player is admitted.
+  bool is_first_join = false;  // The player has never been admitted. The edge chooses its track.
 };
 
 // Why an edge does not queue a join.
@@ -165,6 +173,7 @@ struct EdgeStatus {
   // The edge could not replace a large loss of fog nodes, so the player should stay able to
   // switch down at its latest keyframe.
   bool should_hold_keyframes = false;
+  std::optional<QueueTicket> queue_ticket;  // For a queued player that has presented no valid one.
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track
@@ -301,20 +310,14 @@ struct HeadroomReport {
   bool has_starved_players = false;
   std::uint32_t feed_count = 0;
   std::uint32_t player_count = 0;
-  std::uint32_t skipping_count = 0;        // Players that have recently reported a skip.
-  std::optional<Duration> saturation_age;  // These two are relayed; see OverloadDetector.
-  std::optional<Duration> skip_age;
-  Duration request_time{};  // On the requester's clock; the reply echoes it.
+  std::uint32_t skipping_count = 0;  // Players that have recently reported a skip.
+  Duration request_time{};           // On the requester's clock; the reply echoes it.
   // The edge could send one more whole stream, from its reserve too.
   bool has_spare_stream = false;
   std::optional<std::uint32_t> referral_site_id;  // One of the edge's neighbors that has.
-  std::optional<Duration> suspicion_age;          // Relayed like saturation_age.
   std::optional<AudienceReport> audience;         // Only if a stream has several renditions.
-  std::optional<Duration> starvation_age;         // Of any edge's has_starved_players; relayed.
-  // The part of skipping_count that is silent, or limited by its own line. skip_age omits it.
+  // The part of skipping_count that is silent, or limited by its own line.
   std::uint32_t impaired_count = 0;
-  std::optional<Duration> impairment_age;  // These two are relayed like saturation_age.
-  std::optional<Duration> lasting_saturation_age;
   std::optional<JoinReferral> join_referral;  // To the edge itself, or else a relayed one.
   // No player lacks stripes or its entitlement, and no bandwidth is held for a restart.
   bool serves_all_players = false;

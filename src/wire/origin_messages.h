@@ -24,10 +24,10 @@ enum class OriginClientKind : std::uint8_t {
   reader,  // Receives only what it fetches.
 };
 
-// The time since the latest observation of each condition of an overload, if it is recent.
-struct OverloadAges {
-  std::optional<Duration> saturation_age;
-  std::optional<Duration> skip_age;
+// Of one edge in a poll, and the sum over all edges in a status.
+struct CapacityBalance {
+  Bitrate shortfall_rate;  // That admitted players lack, and that other edges may have to supply.
+  Bitrate spare_rate;      // That no admitted player may claim.
 };
 
 // Client to origin: renews the subscription to one track, and asks for its OriginStatus.
@@ -40,7 +40,7 @@ struct OriginPoll {
   std::uint32_t key_id = 0;
   SequenceNumber range_cursor;  // If set, the reply lists only the stored chunks before this one.
   SequenceNumber catalog_version;  // A CatalogUpdate precedes the reply if this one is outdated.
-  std::optional<OverloadAges> overload;
+  std::optional<CapacityBalance> balance;  // From an edge.
   TrackId track_id;
   std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
   std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
@@ -104,9 +104,9 @@ struct OriginStatus {
   // The origin is alone by configuration, or has the chunks of another that answers it.
   bool is_current = false;
   TrackId track_id;
-  std::optional<OverloadAges> overload;  // From the polls of all edges.
-  std::vector<TrackId> track_ids;        // All that the origin logs. Not sent to edges.
-  std::optional<Duration> wall_time;     // Since the Unix epoch, for a poll with a timeline_cursor.
+  std::optional<CapacityBalance> balance;  // For an edge, while any has a shortfall.
+  std::vector<TrackId> track_ids;          // All that the origin logs. Not sent to edges.
+  std::optional<Duration> wall_time;  // Since the Unix epoch, for a poll with a timeline_cursor.
   std::vector<std::uint16_t> input_programs;  // See Origin::set_input_programs.
   // How long the answers of both other origins have been overdue.
   Duration isolation_duration{};

@@ -76,12 +76,17 @@ def test_one_lease_keeps_only_its_allowance(start_cluster, stream_path):
     ]
     wait_for_stream_count(players, lambda count: count == 12, "a stream from each edge")
     unmodified_player = cluster.start_player()
-    direct_player, repair_player = players
-    wait_for_stream_count([direct_player], lambda count: count <= 3, "the end of three streams")
-    # The edges charge repairs by the planning interval of chunks, so four of them just fit.
-    wait_for_stream_count([repair_player], lambda count: count <= 4, "the end of two streams")
-    wait_for_playback([unmodified_player], 8)  # They request the streams again each second.
-    assert count_streams([direct_player]) <= 3 and count_streams([repair_player]) <= 4
+    reference = ModifiedPlayer(cluster, "reference", "--request-direct-stream")
+    for player in players:
+        wait_for_stream_count([player], lambda count: count <= 2, "the throttling")
+    start_counts = [player.get_metric("stripe_packet_count") for player in [reference, *players]]
+    wait_for_playback([unmodified_player], 45)  # They request the streams again each second.
+    stream_count, *lease_counts = (
+        player.get_metric("stripe_packet_count") - start_count
+        for player, start_count in zip([reference, *players], start_counts, strict=True)
+    )
+    # The mean is 2, and one round of the five throttled edges is up to 0.5 in this time.
+    assert max(lease_counts) < 2.7 * stream_count
     assert_no_skips(unmodified_player)
 
 

@@ -1,10 +1,9 @@
 #include "roles/edge/edge.h"
 
-#include <deque>
 #include <utility>
 
+#include "roles/edge/admission_controller.h"
 #include "roles/edge/capacity/egress_monitor.h"
-#include "roles/edge/capacity/headroom_exchange.h"
 #include "roles/edge/egress/feed_service.h"
 #include "roles/edge/packet_opener.h"
 #include "roles/edge/players/player_service.h"
@@ -20,21 +19,14 @@ namespace {
 
 constexpr Duration tick_interval = 25ms;
 constexpr Duration maintenance_interval = 250ms;
-constexpr Duration report_interval = 500ms;
 constexpr Duration min_index_save_interval = 250ms;
 constexpr Duration sweep_interval = 1s;
 constexpr Duration pause_threshold = 1s;
 constexpr Duration stall_threshold = 2 * tick_interval;
 constexpr Duration stale_input_duration = 250ms;
-// Admitted players draw little from an edge, so one that has been away takes its reserve for free
-// capacity. Within this time those players renew, and the other edges report.
-constexpr Duration warm_up_duration = 3s;
 constexpr Duration min_break_duration = 1s;  // Without a chunk.
 constexpr std::uint64_t min_repair_sample_chunk_count = 4;
 constexpr double control_rate_gain = 0.2;
-constexpr double saturated_utilization = 0.9;
-constexpr Duration saturation_window = 1s;
-constexpr Duration max_burst_duration = 1125ms;  // Beyond the window: four samples.
 
 class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
  public:
@@ -43,15 +35,14 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         identity_(context_.config.keys, context_.random),
         follower_(*context_.config.cluster, context_.config.origins, identity_,
                   context_.paced_network, sequencer_, now),
-        exchange_(context_.config, context_.config.site_id, identity_, context_.paced_network),
         site_list_(*context_.config.cluster, context_.config.egress_cap),
         probes_(context_.paced_network, context_.config.egress_cap,
                 std::bind_front(&PlayerService::try_use_padding_allowance, &players_)),
         feeds_(context_),
         players_(context_, follower_.get_catalog_store(), follower_.get_index()),
         egress_(context_.config.egress_cap, context_.paced_network, context_.server),
+        admission_(context_, identity_, players_, feeds_, now),
         now_(now),
-        warm_time_(now + warm_up_duration),
         sweep_time_(now) {
     context_.content_keys = &follower_.get_content_keys();
     context_.index = &follower_.get_index();
@@ -61,7 +52,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
     if (!follower_.handle_datagram(now, source, datagram) &&
-        !exchange_.handle_datagram(now, source, datagram) &&
+        !admission_.handle_datagram(now, source, datagram) &&
         !probes_.handle_datagram(now, source, datagram) &&
         !streams_.handle_datagram(now, datagram)) {
       context_.server.handle_datagram(now, source, datagram);
@@ -102,7 +93,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       context_.stale_input_end_time = now + stale_input_duration;
     advance_time(now);
     if (pause_duration <= pause_threshold) return;
-    warm_time_ = now + warm_up_duration;
+    admission_.restart_warm_up(now);
     run_tick();
   }
 
@@ -118,7 +109,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void shut_down(TimePoint /*now*/) override {}  // Clients fail over; a drain moves them first.
 
   [[nodiscard]] bool is_ready() const override {
-    return !context_.is_unavailable && now_ >= warm_time_;
+    return !context_.is_unavailable && admission_.is_warm(now_);
   }
 
   void collect_metrics(MetricSink& sink) const override {
@@ -159,10 +150,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                    follower_.is_current(now_));
   }
 
-  void set_joins_frozen(bool is_frozen) override {
-    are_joins_frozen_ = is_frozen;
-    update_conditions();
-  }
+  void set_joins_frozen(bool is_frozen) override { admission_.set_joins_frozen(now_, is_frozen); }
   void set_fog_loss_reserve(double fraction) override {
     context_.ledger.set_fog_loss_reserve(fraction);
   }
@@ -187,7 +175,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_site_list(Bytes signed_list) override {
     if (site_list_.set_signed_list(std::move(signed_list),
                                    context_.config.keys->list_origin_keys())) {
-      exchange_.set_sites(site_list_.get_cluster());
+      admission_.set_sites(site_list_.get_cluster());
       streams_.set_sites(site_list_.get_cluster());
     }
   }
@@ -234,11 +222,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     } else if (role == PeerRole::fog && std::holds_alternative<FeedUpdate>(*message)) {
       feeds_.handle_update(now, peer, std::get<FeedUpdate>(*message));
     } else if (role == PeerRole::server && std::holds_alternative<HeadroomReport>(*message)) {
-      const auto& request = std::get<HeadroomReport>(*message);
-      overload_.merge_report(now, request);
-      HeadroomReport reply = make_report();
-      reply.request_time = request.request_time;
-      context_.send_message(peer, reply);
+      admission_.handle_report(now, peer, std::get<HeadroomReport>(*message));
     }
     egress_.handle_message(now, peer, *message);
     send_site_list_page(now, peer, std::get_if<PlayerUpdate>(&*message));
@@ -290,14 +274,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
 
   void handle_index_change(TimePoint /*now*/) override { has_unsaved_records_ = true; }
 
-  // The origins remember what this edge has committed, for the players that miss its restart.
-  void prepare_poll(OriginPoll& poll) override {
-    if (context_.ledger.has_been_warm())
-      poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
-  }
-  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
-    context_.ledger.add_previous_commitments(
-        {status.previous_committed_rate.get_bytes_per_second()}, status.previous_commitment_age);
+  void prepare_poll(OriginPoll& poll) override { admission_.prepare_poll(poll); }
+  void handle_status(TimePoint now, const OriginStatus& status) override {
+    admission_.handle_status(now, status);
   }
 
   // A pause ends with the probe of a tick.
@@ -320,87 +299,26 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.is_unavailable = is_draining_ || !follower_.is_current(now_) || !has_stream();
     // Before the first chunk, only players from before a restart need time to request their
     // stripes.
-    if (is_draining_ || !follower_.is_current(now_) || (!has_stream() && has_audience()))
-      warm_time_ = now_ + warm_up_duration;
+    if (is_draining_ || !follower_.is_current(now_) ||
+        (!has_stream() && admission_.has_audience(now_)))
+      admission_.restart_warm_up(now_);
     context_.origin_answer_time = std::max(TimePoint{}, follower_.get_confirmation_time());
-    spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
-    context_.referral_site_id =
-        exchange_.choose_referral(now_, context_.is_unavailable, context_.random);
-    relayed_join_referral_ = exchange_.choose_join_referral(now_, context_.random);
-    players_.get_queue().set_referral(relayed_join_referral_);
-    exchange_.update_detector(now_, make_report(), overload_, follower_.are_origins_silent(now_));
-    follower_.set_local_overload(overload_.get_history());
-    renditions_.set_remote_audience(exchange_.estimate_audience(now_));
-    update_conditions();
+    admission_.run_tick(now_, {get_sustained_rate(egress_.get_capacity())},
+                        follower_.are_origins_silent(now_));
     players_.run_tick(now_);
     streams_.send_claims(now_, players_.get_limiter().collect_claims(now_));
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
-      measure_saturation();
       players_.run_maintenance(now_);
     }
-    if (now_ >= report_time_) {
-      report_time_ = now_ + report_interval;
-      measure_population();
-      exchange_.send_reports(now_, make_report());
-    }
     if (now_ - sweep_time_ >= sweep_interval) run_sweep();
-  }
-
-  void update_conditions() {
-    context_.ledger.set_fog_stripes_verified(now_ - break_time_ > warm_up_duration);
-    const OverloadHistory remote_history =
-        exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
-    const bool is_overloaded = overload_.is_overloaded(now_, remote_history);
-    context_.may_have_starved_players = context_.ledger.get_starved_count() > 0 ||
-                                        exchange_.has_starved_players(now_) || is_overloaded ||
-                                        exchange_.has_silent_neighbor(now_) || now_ < warm_time_;
-    context_.ledger.set_conditions(
-        now_, {.foreign_rate = exchange_.get_deficit_share(now_, get_largest_stream_rate()),
-               .backlog = context_.get_excess_backlog(),
-               .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
-               .is_available = !context_.is_unavailable,
-               .is_warm = now_ >= warm_time_,
-               .are_joins_frozen = are_joins_frozen_,
-               .has_debt = renditions_.has_own_lowered_players() ||
-                           exchange_.has_uncovered_players(now_) || is_overloaded});
-  }
-
-  void measure_population() {
-    Ledger& ledger = context_.ledger;
-    const auto [node_count, size_variation, load_variation] = feeds_.measure_population();
-    feed_count_ = node_count;
-    const double other_node_count = exchange_.estimate_sum(now_, &HeadroomReport::feed_count);
-    ledger.set_fog_population(node_count + other_node_count, size_variation, load_variation);
-    const auto get_share = [](double own_count, double other_count) {
-      return 1 / (1 + other_count / std::max(1.0, own_count));
-    };
-    ledger.set_client_shares(get_share(ledger.get_lease_count(),
-                                       exchange_.estimate_sum(now_, &HeadroomReport::player_count)),
-                             get_share(node_count, other_node_count));
   }
 
   void measure_egress() {
     egress_.update_estimate(now_, context_.ledger.get_load().to_bitrate());
     context_.is_egress_delayed = egress_.is_delayed();
-    if (egress_.is_saturated()) overload_.record_saturation(now_);
+    if (egress_.is_saturated()) admission_.record_saturation(now_);
     update_capacity();
-  }
-
-  void measure_saturation() {
-    const std::uint64_t sent_count = context_.paced_network.get_sent_byte_count();
-    sent_byte_counts_.emplace_back(now_, sent_count);
-    const auto [start_time, start_count] = sent_byte_counts_.front();
-    if (now_ - start_time < saturation_window) return;
-    sent_byte_counts_.pop_front();
-    if (static_cast<double>(sent_count - start_count) >
-        saturated_utilization * get_sustained_rate(egress_.get_capacity()) *
-            to_seconds(now_ - start_time)) {
-      overload_.record_burst(now_);
-      if (now_ - unsaturated_time_ > max_burst_duration) overload_.record_saturation(now_);
-    } else {
-      unsaturated_time_ = now_;
-    }
   }
 
   void run_sweep() {
@@ -457,7 +375,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       if (track.stream == nullptr) continue;
       if (track.is_live && now_ - track.latest_origin_time > min_break_duration) {
         track.meter.set_declared_rate(std::max(track.mean_rate, track.planning_rate));
-        if (context_.ledger.get_lease_count(id) > 0) break_time_ = now_;
+        if (context_.ledger.get_lease_count(id) > 0) admission_.record_break(now_);
       }
       context_.ledger.set_track_stopped(id, track.is_stopped);
       context_.ledger.set_stripe_rate(
@@ -477,44 +395,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   [[nodiscard]] bool has_stream() const { return context_.tracks.get_largest_track().is_live; }
-  [[nodiscard]] bool has_audience() const {
-    return context_.ledger.get_lease_count() > 0 ||
-           exchange_.estimate_sum(now_, &HeadroomReport::player_count) > 0;
-  }
-
-  [[nodiscard]] ByteRate get_largest_stream_rate() const {
-    return context_.ledger.get_stripe_rate(context_.tracks.get_largest_track().id) *
-           data_stripe_count;
-  }
-
-  [[nodiscard]] HeadroomReport make_report() const {
-    const Ledger& ledger = context_.ledger;
-    // Silent players and a silent neighbor are each only a suspicion, and stop no joins together.
-    const std::size_t silent_count =
-        overload_.is_any_edge_saturated(now_) ? players_.get_silent_count() : 0;
-    const ByteRate capacity = ledger.get_admission_capacity();
-    const ByteRate stream_rate = get_largest_stream_rate();
-    HeadroomReport report{
-        .committed_rate = ledger.get_claimed_rate().to_bitrate(),
-        .capacity = context_.is_unavailable ? Bitrate{} : capacity.to_bitrate(),
-        .has_starved_players = ledger.get_starved_count() > 0,
-        .feed_count = feed_count_,
-        .player_count = static_cast<std::uint32_t>(ledger.get_lease_count()),
-        .skipping_count = static_cast<std::uint32_t>(players_.get_skipping_count() + silent_count),
-        .has_spare_stream = !context_.is_unavailable && ledger.get_load() + stream_rate < capacity,
-        .referral_site_id = spare_neighbor_id_,
-        .impaired_count =
-            static_cast<std::uint32_t>(players_.get_slow_line_count() + silent_count)};
-    report.audience = renditions_.get_report();
-    report.serves_all_players =
-        ledger.get_rates().unfilled + ledger.get_claimed_rate() - ledger.get_committed() <
-        ByteRate{1};
-    const std::uint32_t class_mask = players_.get_queue().get_open_class_mask(now_, stream_rate);
-    report.join_referral = class_mask != 0 ? JoinReferral{context_.config.site_id, class_mask}
-                                           : relayed_join_referral_;
-    overload_.fill_report(now_, report);
-    return report;
-  }
 
   EdgeContext context_;
   std::map<TrackId, EdgeTrack>& tracks_ = context_.tracks.get_tracks();
@@ -522,7 +402,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   ClientIdentity identity_;
   ChunkSequencer sequencer_{context_.settings, *this};
   OriginFollower follower_;
-  HeadroomExchange exchange_;
   SiteListServer site_list_;
   PathProbeResponder probes_;
   FeedService feeds_;
@@ -531,28 +410,19 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   StreamReporter streams_{context_.config, context_.paced_network,
                           std::bind_front(&StreamLimiter::handle_verdict, &players_.get_limiter())};
   EgressMonitor egress_;
-  OverloadDetector overload_;
+  AdmissionController admission_;
   std::set<std::uint64_t> revoked_nodes_;
   std::map<TrackId, std::uint64_t> taken_byte_counts_;
   std::uint64_t taken_rehearsal_count_ = 0;
   bool is_draining_ = false;
-  bool are_joins_frozen_ = false;
-  std::uint32_t feed_count_ = 0;
-  std::optional<JoinReferral> relayed_join_referral_;
-  std::optional<std::uint32_t> spare_neighbor_id_;
-  std::deque<std::pair<TimePoint, std::uint64_t>> sent_byte_counts_;
   ByteRate control_rate_;
   std::uint64_t control_byte_count_ = 0;
   TimePoint now_;
-  TimePoint warm_time_;
   TimePoint sweep_time_;
-  TimePoint unsaturated_time_;
   bool has_unsaved_records_ = false;
   TimePoint index_save_time_ = infinite_past;  // The earliest of the next save.
-  TimePoint break_time_ = infinite_past;       // When a track with players was last in a break.
   TimePoint tick_time_;
   TimePoint maintenance_time_;
-  TimePoint report_time_;
 };
 
 }  // namespace

@@ -90,6 +90,7 @@ struct EdgeContext {
   // An admitted player may lack stripes that the edges refuse. Fog nodes get this.
   bool may_have_starved_players = true;
   bool is_egress_delayed = false;
+  std::optional<TimePoint> overload_start_time;   // Set while the edge is overloaded.
   bool should_hold_keyframes = false;             // As in EdgeStatus.
   std::optional<std::uint32_t> referral_site_id;  // Changes often, which spreads the clients.
   bool is_unavailable = true;                     // Draining, or behind the origin.

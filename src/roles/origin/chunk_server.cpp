@@ -149,6 +149,7 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
     client[poll->track_id].poll_time = now;
     if (poll->kind == OriginClientKind::edge)
       owner_.handle_edge_poll(now, remove_unproved_positions(*config_.keys, *poll));
+    if (poll->balance) balances_.add_report(now, channels_.get_peer(peer).address, *poll->balance);
     if (poll->committed_rate)
       commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
     send_catalog(peer, *poll);
@@ -257,6 +258,7 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
     status.previous_committed_rate = commitment->rate;
     status.previous_commitment_age = now - commitment->report_time;
   }
+  if (poll.balance) status.balance = balances_.get_sum(now);
   if (poll.timeline_cursor) status.wall_time = config_.get_wall_time(now);
   const IndexLog& index_log = log_.get_index_log();
   for (const IndexRequest& request : poll.index_requests) {

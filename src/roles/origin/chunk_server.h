@@ -2,6 +2,7 @@
 #pragma once
 
 #include "roles/origin/chunk_log.h"
+#include "roles/origin/edge_balances.h"
 #include "transport/channel.h"
 #include "transport/epoch_clocks.h"
 #include "wire/catalog.h"
@@ -80,6 +81,7 @@ class ChunkServer final : private ChannelListener {
   ChannelServer channels_;
   std::vector<Client> clients_;                // Indexed by PeerIndex.
   std::map<Address, Commitment> commitments_;  // By edge. They outlive its channel and process.
+  EdgeBalances balances_;
   std::uint64_t fetch_count_ = 0;
 };
 

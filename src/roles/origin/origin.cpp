@@ -11,7 +11,6 @@
 #include "roles/origin/track_publisher.h"
 #include "roles/origin/wall_clock_election.h"
 #include "wire/credentials.h"
-#include "wire/overload_history.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -549,7 +548,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   // Edges outlive an origin's disk, so they guard against a lost log and a clock that was set back.
   void handle_edge_poll(TimePoint now, const OriginPoll& poll) override {
-    overload_.merge_ages(now, poll.overload);
     if (const bool is_first_poll = !std::exchange(has_served_edge_, true);
         !is_replicated() && term_ && is_epoch_repeated(poll, is_first_poll)) {
       leadership_.resign_epoch(now, "an edge has its chunks from before a step of the clock");
@@ -578,7 +576,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (const auto* numbers = find_value(input_programs_, track_id))
       status.input_programs = *numbers;
     if (const Bytes* record = find_value(codec_headers_, track_id)) status.codec_headers = *record;
-    status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
       status.sealed_sequence = publisher->get_sealed_sequence();
@@ -624,7 +621,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   CommitMonitor commit_monitor_;
   WallClockElection wall_clock_election_;
   Leadership leadership_;
-  OverloadHistory overload_;
   TokenBucket rate_limit_{max_input_rate.get_bytes_per_second(),
                           max_input_rate.get_bytes_per_second()};
   std::map<std::string, TimelineSequencer> timelines_;  // By stream name.

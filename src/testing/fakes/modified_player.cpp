@@ -71,6 +71,7 @@ class ModifiedPlayer final : public Node {
     sink.add_count("stream_count", "", std::ranges::count_if(edges_, [&](const Edge& edge) {
                      return tick_time_ - edge.stripe_time < 2s;
                    }));
+    sink.add_count("stripe_packet_count", "", stripe_packet_count_);
     sink.add_count("denial_count", "", denial_count_);
     sink.add_count("known_node_count", "", receipts_.size());
     sink.add_count("subscription_count", "",
@@ -101,6 +102,7 @@ class ModifiedPlayer final : public Node {
   void handle_edge_datagram(TimePoint now, Edge& edge, ByteView datagram) {
     if (is_stripe_packet(datagram)) {
       edge.stripe_time = now;
+      ++stripe_packet_count_;
       return;
     }
     const Reception reception = edge.connection.receive_datagram(now, datagram);
@@ -230,7 +232,8 @@ class ModifiedPlayer final : public Node {
   std::vector<Subscription> subscriptions_;
   std::uint64_t reported_node_id_ = 0;
   TimePoint tick_time_;
-  std::uint64_t tick_count_ = 0;  // Since the admission.
+  std::uint64_t tick_count_ = 0;           // Since the admission.
+  std::uint64_t stripe_packet_count_ = 0;  // From edges.
   std::uint64_t denial_count_ = 0;
   std::uint64_t report_count_ = 0;
 };

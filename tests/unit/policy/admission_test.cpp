@@ -35,7 +35,7 @@ TEST(AdmissionPolicyTest, GivesEachClassItsBudgetAndAReason) {
   const auto lose_origin = [](LoadSnapshot& edge) { edge.conditions.is_available = false; };
   const auto restart_edge = [](LoadSnapshot& edge) { edge.conditions.is_warm = false; };
   const auto freeze_joins = [](LoadSnapshot& edge) { edge.conditions.are_joins_frozen = true; };
-  const auto add_debt = [](LoadSnapshot& edge) { edge.conditions.has_debt = true; };
+  const auto add_shortage = [](LoadSnapshot& edge) { edge.conditions.has_shortage = true; };
   const std::vector<BudgetCase> cases{
       {"a join leaves the reserve and the margin", join, keep_snapshot, 80},
       {"an optional grant does too", optional_grant, keep_snapshot, 80},
@@ -62,8 +62,8 @@ TEST(AdmissionPolicyTest, GivesEachClassItsBudgetAndAReason) {
       {"a cold edge serves admitted players", ordinary_grant, restart_edge, 590},
       {"frozen joins", successor_join, freeze_joins, 0, frozen},
       {"a restart ignores that", restart, freeze_joins, 540},
-      {"no join during a debt", successor_join, add_debt, 0, debt},
-      {"grants go on during a debt", urgent_grant, add_debt, 597},
+      {"no join during a shortage", successor_join, add_shortage, 0, shortage},
+      {"grants go on during a shortage", urgent_grant, add_shortage, 597},
   };
   const Settings settings;
   for (const BudgetCase& row : cases) {

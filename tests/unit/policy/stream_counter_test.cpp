@@ -82,15 +82,33 @@ TEST(StreamCounterTest, StopsEveryExcessStreamAndNoOtherAlsoIfClaimsAreLost) {
   }
 }
 
-TEST(StreamCounterTest, OneLeaseKeepsThreeStreamsAndOneHomeEdge) {
-  const StreamClaim full_session{.stripe_count = 25};
+TEST(StreamCounterTest, ThrottlesALeaseToTwoStreamsOnAverageAndNeverAtItsHomeEdge) {
+  constexpr Duration duration = 10h;
+  for (const std::size_t edge_count : {2, 3, 8, 300}) {
+    StreamCounter counter;
+    std::vector<TimePoint> throttle_end_times(edge_count);
+    Duration stream_duration{};
+    for (TimePoint now; now < TimePoint{duration}; now += stream_claim_interval) {
+      for (std::size_t index = 0; index < edge_count; ++index) {
+        if (now < throttle_end_times[index]) continue;
+        stream_duration += stream_claim_interval;
+        const StreamReport reply = counter.handle_report(
+            now,
+            {{{.stripe_count = data_stripe_count, .is_home = index == 0}}, now.time_since_epoch()});
+        if (reply.claims.empty()) continue;
+        ASSERT_GT(index, 0);
+        ASSERT_GT(edge_count, 2);
+        ASSERT_EQ(reply.claims[0].verdict, StreamVerdict::excess_stripes);
+        throttle_end_times[index] = now + stream_claim_interval + reply.claims[0].throttle_ms * 1ms;
+      }
+      counter.remove_expired(now);
+    }
+    EXPECT_NEAR(to_seconds(stream_duration) / to_seconds(duration), 2, 0.1) << edge_count;
+  }
+}
+
+TEST(StreamCounterTest, OneLeaseKeepsOneHomeEdge) {
   const StreamClaim home_session{.is_home = true};
-  EXPECT_EQ(count_remaining_sessions(
-                {full_session, full_session, {.stripe_count = 20}, home_session}, 1h),
-            4);
-  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 16s), 4);
-  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 2min), 3);
-  EXPECT_LE(count_remaining_sessions(std::vector(300, full_session), 9s), 3);
   EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 16s), 4);
   EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 2min), 1);
 }

@@ -18,7 +18,7 @@ class StreamEvidenceTest : public testing::Test {
         edge_time, {.send_time = send_time,
                     .session_age = admission_time == 0s ? 0s : send_time - admission_time});
     const std::optional<RunningStream> stream = evidence.at(player_id).take_claim(
-        {.viewer_id = 7, .player_id = player_id, .max_stream_count = 1}, 50ms);
+        edge_time, {.viewer_id = 7, .player_id = player_id, .max_stream_count = 1}, 50ms);
     const StreamReport report{{stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
     return !counter.handle_report(edge_time + scheduler_delay, report).claims.empty();
   }
@@ -61,10 +61,19 @@ TEST_F(StreamEvidenceTest, StoppedClockDoesNotHideAStream) {
 }
 
 TEST_F(StreamEvidenceTest, ClaimsRepairsAsStripesPerChunkAndOmitsASilentSession) {
+  evidence[0].set_direct_count(TimePoint{0s}, 5);
   evidence[0].add_repair(TimePoint{1s}, 600);
-  EXPECT_EQ(evidence[0].take_claim({.stripe_count = 5}, 50ms).value().claim.stripe_count, 15);
-  EXPECT_EQ(evidence[0].take_claim({.stripe_count = 5}, 50ms).value().claim.stripe_count, 5);
-  EXPECT_FALSE(evidence[0].take_claim({}, 50ms));
+  EXPECT_EQ(evidence[0].take_claim(TimePoint{3s}, {}, 50ms).value().claim.stripe_count, 15);
+  EXPECT_EQ(evidence[0].take_claim(TimePoint{6s}, {}, 50ms).value().claim.stripe_count, 5);
+  evidence[0].set_direct_count(TimePoint{6s}, 0);
+  EXPECT_FALSE(evidence[0].take_claim(TimePoint{9s}, {}, 50ms));
+}
+
+TEST_F(StreamEvidenceTest, ClaimsDirectStripesThatWereReleasedJustBeforeTheClaim) {
+  evidence[0].add_update(TimePoint{1s}, {});
+  evidence[0].set_direct_count(TimePoint{1s}, 20);
+  evidence[0].set_direct_count(TimePoint{3700ms}, 0);
+  EXPECT_EQ(evidence[0].take_claim(TimePoint{4s}, {}, 50ms).value().claim.stripe_count, 18);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ namespace fogrelay::inline wire {
 BOOST_DESCRIBE_STRUCT(ContentKey, (), (id, key, track_id))
 BOOST_DESCRIBE_ENUM(NatType, port_restricted, cone, open, symmetric)
 BOOST_DESCRIBE_STRUCT(SiteListProgress, (), (version, offset))
+BOOST_DESCRIBE_STRUCT(QueueTicket, (), (start_time, mac))
 BOOST_DESCRIBE_STRUCT(SiteListPage, (), (version, offset, is_last, bytes))
 BOOST_DESCRIBE_STRUCT(PlaybackTotals, (),
                       (played_count, skipped_count, refused_count, corrupt_count))
@@ -30,7 +31,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        stream_name, max_rate, playback_sequence, refused_count, corrupt_count,
                        is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
-                       index_requests, match))
+                       index_requests, match, queue_ticket, is_first_join))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -39,7 +40,8 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, start_age, takeover_age,
-                       index_updates, match, is_outside_rollout, should_hold_keyframes))
+                       index_updates, match, is_outside_rollout, should_hold_keyframes,
+                       queue_ticket))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
@@ -65,9 +67,8 @@ BOOST_DESCRIBE_STRUCT(FeedStatus, (),
 BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
-                       skipping_count, saturation_age, skip_age, request_time, has_spare_stream,
-                       referral_site_id, suspicion_age, audience, starvation_age, impaired_count,
-                       impairment_age, lasting_saturation_age, join_referral, serves_all_players))
+                       skipping_count, request_time, has_spare_stream, referral_site_id, audience,
+                       impaired_count, join_referral, serves_all_players))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,
@@ -124,10 +125,10 @@ BOOST_DESCRIBE_STRUCT(QuotaEntry, (), (account_id, byte_count))
 BOOST_DESCRIBE_STRUCT(QuotaTransfer, (), (entries))
 BOOST_DESCRIBE_STRUCT(DelayProbe, (), (send_time, receive_time))
 BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
-BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
+BOOST_DESCRIBE_STRUCT(CapacityBalance, (), (shortfall_rate, spare_rate))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
-                       catalog_version, overload, track_id, timeline_cursor, committed_rate,
+                       catalog_version, balance, track_id, timeline_cursor, committed_rate,
                        index_requests, head_id, publication_mac, catalog_mac, packager_token))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
@@ -140,7 +141,7 @@ BOOST_DESCRIBE_STRUCT(ChainEnd, (), (sequence, age))
 BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
-                       has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
+                       has_failed_recently, ended_epoch, is_current, track_id, balance, track_ids,
                        wall_time, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask, has_free_successors,

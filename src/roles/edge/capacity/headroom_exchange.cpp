@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t max_neighbor_count = 8;
 constexpr std::uint32_t max_hop_count = 3;  // Ends the circulation of an outdated JoinReferral.
 constexpr Duration report_lifetime = 2s;
-// The last counts of a silent neighbor stand until it is presumed dead.
+// A silent neighbor may be saturated, or dead.
 constexpr Duration min_suspect_silence = 900ms;
 constexpr Duration max_suspect_silence = 10s;
 // An edge measures its egress queue through its feeds. If it has too few, delayed reports show that
@@ -19,21 +19,9 @@ constexpr std::uint32_t min_measuring_feed_count = 20;
 constexpr Duration saturated_queue_delay = 40ms;
 // The burst of each chunk delays some reports on a slow link, even at half of its capacity.
 constexpr int min_lasting_delay_count = 4;
-constexpr double min_spare_share = 0.1;  // Of all edges' capacity. Less may be an estimation error.
 
 double get_headroom(const HeadroomReport& report) {
   return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
-}
-
-double get_spare_rate(const HeadroomReport& report) {
-  return get_headroom(report) - min_spare_share * report.capacity.get_bytes_per_second();
-}
-
-// True if joins at other edges could take what the edge owes its players. With `spare_rate`, the
-// cluster's sum of get_spare_rate, the deficit shares keep enough for its starved players.
-bool lacks_capacity(const HeadroomReport& report, double spare_rate) {
-  return (report.has_starved_players && spare_rate <= 0) ||
-         (report.audience && report.audience->lowered_count > report.audience->covered_count);
 }
 
 }  // namespace
@@ -74,49 +62,45 @@ bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, Byt
 void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
   report.request_time = now.time_since_epoch();
   reported_surplus_ = std::max(0.0, get_headroom(report));
-  reported_spare_rate_ = get_spare_rate(report);
   for (Neighbor& neighbor : neighbors_) {
     if (neighbors_.update_address(now, neighbor)) neighbor.rtt_baseline = {};
     neighbor.send_request(now, report);
   }
 }
 
-void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
-                                       OverloadDetector& detector, bool are_origins_silent) const {
-  if (neighbors_.size() < other_site_ids_.size() &&
-      lacks_capacity(own_report, estimate_spare_rate(now))) {
-    detector.record_starvation(now);
-  }
-  double skipping_count = own_report.skipping_count;
-  double impaired_count = own_report.impaired_count;
-  double player_count = own_report.player_count;
+// A queue at this edge delays or drops its exchanges with all neighbors, and one at a neighbor only
+// those with that neighbor.
+void HeadroomExchange::detect_saturation(TimePoint now, std::uint32_t feed_count,
+                                         bool are_origins_silent,
+                                         OverloadDetector& detector) const {
   std::size_t silent_count = 0;
   std::size_t current_count = 0;
+  std::size_t delayed_count = 0;
+  std::size_t lasting_count = 0;
   for (const Neighbor& neighbor : neighbors_) {
     const Duration silence = now - neighbor.report_time;
     if (silence > max_suspect_silence) continue;
     ++(silence > min_suspect_silence ? silent_count : current_count);
-    if (silence > min_suspect_silence) {
-      // A queue that drops reports has delayed them first, unlike a crash.
-      if (neighbor.delayed_count > 0) detector.record_suspicion(now);
-    } else if (neighbor.delayed_count > 0 &&
-               std::min(own_report.feed_count, neighbor.report.feed_count) <
-                   min_measuring_feed_count) {
-      detector.record_burst(now);
-      if (neighbor.delayed_count >= min_lasting_delay_count) detector.record_saturation(now);
-    }
-    detector.merge_report(neighbor.report_time, neighbor.report);
-    skipping_count += neighbor.report.skipping_count;
-    impaired_count += neighbor.report.impaired_count;
-    player_count += neighbor.report.player_count;
+    if (silence > min_suspect_silence || feed_count >= min_measuring_feed_count) continue;
+    delayed_count += neighbor.delayed_count > 0 ? 1 : 0;
+    lasting_count += neighbor.delayed_count >= min_lasting_delay_count ? 1 : 0;
   }
-  // Without replies from most peers, this edge may lose its requests in an egress queue that it
-  // cannot measure.
-  if (silent_count > 0 &&
-      (are_origins_silent || silent_count > std::max<std::size_t>(current_count, 1))) {
+  const bool are_requests_lost =
+      silent_count > 0 &&
+      (are_origins_silent || silent_count > std::max<std::size_t>(current_count, 1));
+  if (are_requests_lost || (delayed_count > 0 && 2 * delayed_count >= current_count))
     detector.record_burst(now);
+  if (lasting_count > 0 && 2 * lasting_count >= current_count) detector.record_saturation(now);
+}
+
+SkipCounts HeadroomExchange::add_neighbor_skips(TimePoint now, SkipCounts counts) const {
+  for (const Neighbor& neighbor : neighbors_) {
+    if (now - neighbor.report_time > max_suspect_silence) continue;
+    counts.player_count += neighbor.report.player_count;
+    counts.skipping_count += neighbor.report.skipping_count;
+    counts.impaired_count += neighbor.report.impaired_count;
   }
-  detector.record_skips(now, skipping_count, player_count, impaired_count);
+  return counts;
 }
 
 // Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
@@ -149,10 +133,6 @@ double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_valu
   }
   return sum * static_cast<double>(other_site_ids_.size()) /
          static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
-}
-
-double HeadroomExchange::estimate_spare_rate(TimePoint now) const {
-  return reported_spare_rate_ + estimate_sum(now, get_spare_rate);
 }
 
 RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
@@ -235,14 +215,6 @@ bool HeadroomExchange::has_silent_neighbor(TimePoint now) const {
 bool HeadroomExchange::has_starved_players(TimePoint now) const {
   return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
     return neighbor.report.has_starved_players && now - neighbor.report_time <= report_lifetime;
-  });
-}
-
-bool HeadroomExchange::has_uncovered_players(TimePoint now) const {
-  const double spare_rate = estimate_spare_rate(now);
-  return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
-    return lacks_capacity(neighbor.report, spare_rate) &&
-           now - neighbor.report_time <= report_lifetime;
   });
 }
 

@@ -7,6 +7,7 @@
 #include "roles/edge/capacity/overload_detector.h"
 #include "transport/delivery_meter.h"
 #include "transport/peer_set.h"
+#include "wire/messages.h"
 
 namespace fogrelay::edge {
 
@@ -29,9 +30,11 @@ class HeadroomExchange {
   // Returns false if the datagram is for the edge's own channel server.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void send_reports(TimePoint now, HeadroomReport report);
-  // Passes the neighbors' reports and this edge's `own_report` to `detector`.
-  void update_detector(TimePoint now, const HeadroomReport& own_report, OverloadDetector& detector,
-                       bool are_origins_silent = false) const;
+  // Tells `detector` if the neighbors' replies show that this edge's egress is saturated.
+  void detect_saturation(TimePoint now, std::uint32_t feed_count, bool are_origins_silent,
+                         OverloadDetector& detector) const;
+  // Returns `counts` plus those that the neighbors have last reported.
+  [[nodiscard]] SkipCounts add_neighbor_skips(TimePoint now, SkipCounts counts) const;
 
   // What this edge must keep free for other edges that are overcommitted: a multiple of
   // `stream_rate`.
@@ -41,9 +44,6 @@ class HeadroomExchange {
   [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;
   [[nodiscard]] RemoteAudience estimate_audience(TimePoint now) const;
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
-  // True if a neighbor has lowered players that it cannot restore by itself, or starved ones while
-  // the cluster is nearly full.
-  [[nodiscard]] bool has_uncovered_players(TimePoint now) const;
   [[nodiscard]] bool has_silent_neighbor(TimePoint now) const;
   // A random neighbor that could send one more stream.
   [[nodiscard]] std::optional<std::uint32_t> find_spare_neighbor(TimePoint now,
@@ -65,8 +65,6 @@ class HeadroomExchange {
     int delayed_count = 0;
   };
 
-  // The headroom of all edges, less an allowance for its error.
-  [[nodiscard]] double estimate_spare_rate(TimePoint now) const;
   // A random one among those whose current report satisfies `is_match`, or nullptr.
   [[nodiscard]] const Neighbor* find_neighbor(TimePoint now, Random& random,
                                               bool (*is_match)(const HeadroomReport&)) const;
@@ -75,7 +73,6 @@ class HeadroomExchange {
   PeerSet<Neighbor> neighbors_;
   std::vector<std::uint32_t> other_site_ids_;
   double reported_surplus_ = 0;
-  double reported_spare_rate_ = 0;
 };
 
 }  // namespace fogrelay::edge

@@ -22,6 +22,7 @@ constexpr double untested_supply_share = 0.75;
 constexpr double max_excess_repair_utilization = 0.85;
 constexpr Duration report_delay = 2500ms;  // A player's renewal, and an edge's report.
 constexpr Duration successor_duration = 8s;
+constexpr Duration renewal_resolution = 250ms;
 
 }  // namespace
 
@@ -104,8 +105,21 @@ void Ledger::add_usage(const Usage& usage, int sign) {
   const int lease_count = usage.stripe_counts.playing > 0 ? sign : 0;
   total.lease_count += lease_count;
   lease_count_ += lease_count;
-  debt_count_ += usage.has_debt ? sign : 0;
-  starved_count_ += usage.has_debt ? lease_count : 0;
+  shortfall_count_ += usage.shortfall != Shortfall::none ? sign : 0;
+  withdrawal_count_ += usage.shortfall == Shortfall::withdrawn ? sign : 0;
+  starved_count_ += usage.shortfall != Shortfall::none ? lease_count : 0;
+  if (lease_count == 0) return;
+  const std::int64_t index = usage.renewal_time.time_since_epoch() / renewal_resolution;
+  if ((lease_counts_by_renewal_[index] += sign) == 0) lease_counts_by_renewal_.erase(index);
+}
+
+int Ledger::count_silent_leases(TimePoint time) const {
+  int count = 0;
+  for (const auto& [index, lease_count] : lease_counts_by_renewal_) {
+    if (index >= time.time_since_epoch() / renewal_resolution) break;
+    count += lease_count;
+  }
+  return count;
 }
 
 void Ledger::update_rates() {
@@ -123,8 +137,8 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
   decay_rate(moved_rate_, report_delay);
   decay_rate(joined_rate_, scale_duration(report_delay, 0.5));
   decay_rate(successor_rate_, successor_duration);
-  if (get_headroom() >= ByteRate{}) whole_time_ = now;
-  if (now - whole_time_ > max_cut_duration) successor_rate_ = {};
+  if (get_headroom() >= ByteRate{}) reserve_complete_time_ = now;
+  if (now - reserve_complete_time_ > max_cut_duration) successor_rate_ = {};
   if (!has_been_warm_) forgotten_rate_ = clamp_to_positive(previous_rate_ - get_committed());
   if (now - previous_rate_time_ > get_hold_duration(settings_)) forgotten_rate_ = {};
   update_entitlement_limit();
@@ -208,7 +222,14 @@ Budget Ledger::get_budget(Demand demand) const {
       .entitlement_reserve = get_entitlement_reserve(),
       .uncertain_rate = moved_rate_ + concentration_reserve};
   if (limit_time_ < now_) snapshot.entitlement_room = entitlement_limit_ - rates_.entitled;
-  snapshot.conditions.has_debt |= debt_count_ > 0;
+  snapshot.conditions.has_shortage |= withdrawal_count_ > 0;
+  // A refused player may have to replace all its sources.
+  if (shortfall_count_ > 0) {
+    const auto largest = std::ranges::max_element(
+        track_totals_, {}, [](const auto& entry) { return entry.second.stripe_rate; });
+    snapshot.conditions.shortfall_rate +=
+        largest->second.stripe_rate * data_stripe_count * shortfall_count_;
+  }
   return AdmissionPolicy{settings_}.get_budget(demand, snapshot);
 }
 

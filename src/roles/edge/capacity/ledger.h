@@ -20,7 +20,7 @@ struct StripeUsage {
   Amount supply{};  // That a fed fog node offers to players.
   Amount direct{};
   Amount unfilled{};  // That an admitted player does not yet get from anyone.
-  Amount owed{};      // The part of `unfilled` whose player has a debt.
+  Amount owed{};      // The part of `unfilled` whose player has a shortfall.
   Amount fog{};       // That an admitted player gets from fog nodes.
   Amount edge_only{};
   Amount revocable{};  // Fog stripes beyond those that an admitted player needs.
@@ -50,13 +50,17 @@ struct StripeUsage {
   }
 };
 
+// Why a player lacks stripes that it needs.
+enum class Shortfall : std::uint8_t { none, refused, withdrawn };
+
 // The content of one reservation. It is in stripes, because their rate can change.
 struct Usage {
   TrackId track_id;
   double weight = 1;  // The get_stripe_weight of its connection.
   StripeUsage<std::uint32_t> stripe_counts;
-  bool has_debt = false;
+  Shortfall shortfall = Shortfall::none;
   bool is_settled = false;  // Its player is past the search that follows a join or a switch.
+  TimePoint renewal_time;   // Of its player, if it has `playing` stripes.
 };
 
 // After it the audience must shrink, until the reserve covers the next cut.
@@ -144,8 +148,10 @@ class Ledger {
   }
   [[nodiscard]] int get_lease_count() const { return lease_count_; }
   [[nodiscard]] int get_lease_count(TrackId id) const { return get_total(id).lease_count; }
-  [[nodiscard]] int get_debt_count() const { return debt_count_; }
-  // The players whose lease this edge counts, and that have a debt.
+  // The leases that were last renewed before `time`, to a resolution of 250 ms.
+  [[nodiscard]] int count_silent_leases(TimePoint time) const;
+  [[nodiscard]] int get_shortfall_count() const { return shortfall_count_; }
+  // The players whose lease this edge counts, and that have a shortfall.
   [[nodiscard]] int get_starved_count() const { return starved_count_; }
   [[nodiscard]] ByteRate get_capacity() const { return capacity_; }
   // What is left for the entitlements of viewers that have opted out of fog nodes.
@@ -226,10 +232,12 @@ class Ledger {
   double load_excess_ = 0;
   ByteRate capacity_;
   std::map<TrackId, TrackTotal> track_totals_;
-  StripeUsage<ByteRate> rates_;  // These four are sums over all tracks.
+  StripeUsage<ByteRate> rates_;  // These five are sums over all tracks.
   int lease_count_ = 0;
-  int debt_count_ = 0;
+  int shortfall_count_ = 0;
+  int withdrawal_count_ = 0;
   int starved_count_ = 0;
+  std::map<std::int64_t, int> lease_counts_by_renewal_;  // By the index of the renewal's interval.
   ByteRate switching_rate_;
   ByteRate successor_rate_;  // These three decay.
   ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
@@ -242,7 +250,7 @@ class Ledger {
   ByteRate entitlement_limit_;
   TimePoint limit_time_;  // When nearly all players last had their entitlements.
   TimePoint ladder_change_time_ = infinite_past;  // A track with entitlements stopped or returned.
-  TimePoint whole_time_;                          // When the reserve was last whole.
+  TimePoint reserve_complete_time_;               // When the headroom was last not negative.
 
   TokenBucket excess_repair_bucket_{0, 0};  // In wire bytes.
   std::deque<ByteRate> repair_samples_;

@@ -1,49 +1,49 @@
-// Decides whether the system is overloaded: players skip while some edge is saturated, or some
-// edge refuses admitted players.
+// Decides whether this edge is overloaded: its egress is saturated while players skip.
 #pragma once
 
-#include "wire/overload_history.h"
+#include <deque>
+#include <optional>
+
+#include "policy/byte_rate.h"
 
 namespace fogrelay::edge {
 
-// The two conditions may arise at different edges, neither of them a neighbor of this one. Each
-// edge therefore relays the age of the latest observation that it knows. Origins relay the
-// ages too, for the edges that a partition has cut off from their neighbors.
-//
-// A large audience always has impaired players, which are silent or skip on a slow line, and joins
-// and switches saturate an edge for moments. Impaired players therefore count only together with a
-// lasting saturation.
+struct SkipCounts {
+  double player_count = 0;
+  double skipping_count = 0;
+  double impaired_count = 0;  // The part of skipping_count that is silent, or has a slow line.
+};
+
+// A large audience always has impaired players, and joins and switches saturate an edge for
+// moments. Impaired players therefore count only together with a lasting saturation.
 class OverloadDetector {
  public:
+  // Call a few times per second. `capacity` is the rate that the edge can sustain.
+  void add_egress_sample(TimePoint now, std::uint64_t sent_byte_count, ByteRate capacity);
   // The edge's egress queues, or has been nearly full for two seconds.
-  void record_saturation(TimePoint now) {
-    record_burst(now);
-    lasting_saturation_.record_time(now);
-  }
+  void record_saturation(TimePoint now) { burst_time_ = saturation_time_ = now; }
   // The edge's egress has been nearly full for a second, or may be dropping its requests.
-  void record_burst(TimePoint now) { history_.saturation.record_time(now); }
-  // A neighbor is silent after a delayed report, and may be saturated.
-  void record_suspicion(TimePoint now) { suspicion_.record_time(now); }
-  // This edge refuses admitted players or cannot restore their rendition, and not every other edge
-  // is its neighbor.
-  void record_starvation(TimePoint now) { starvation_.record_time(now); }
-  // The counts cover this edge and its neighbors. `skipping_count` includes `impaired_count`.
-  void record_skips(TimePoint now, double skipping_count, double player_count,
-                    double impaired_count = 0);
-  void merge_report(TimePoint now, const HeadroomReport& report);
-  void fill_report(TimePoint now, HeadroomReport& report) const;
+  void record_burst(TimePoint now) { burst_time_ = now; }
+  // Call at each tick, for each group of players that the edge may serve.
+  void record_skips(TimePoint now, const SkipCounts& counts);
 
-  [[nodiscard]] bool is_any_edge_saturated(TimePoint now) const;
-  // `remote_history` also counts, but is not relayed further.
-  [[nodiscard]] bool is_overloaded(TimePoint now, const OverloadHistory& remote_history = {}) const;
-  [[nodiscard]] const OverloadHistory& get_history() const { return history_; }
+  [[nodiscard]] bool is_saturated(TimePoint now) const { return is_recent(now, burst_time_); }
+  // As of the last record_skips. Returns nullopt if the edge is not overloaded.
+  [[nodiscard]] std::optional<TimePoint> get_overload_start_time() const { return start_time_; }
+  // What the edge could have sent besides in the last second, without a saturation.
+  [[nodiscard]] ByteRate get_idle_rate() const { return idle_rate_; }
 
  private:
-  OverloadHistory history_;
-  RelayedObservation suspicion_;
-  RelayedObservation starvation_;
-  RelayedObservation impairment_;
-  RelayedObservation lasting_saturation_;
+  [[nodiscard]] static bool is_recent(TimePoint now, TimePoint time) { return time > now - 2s; }
+
+  std::deque<std::pair<TimePoint, std::uint64_t>> sent_byte_counts_;
+  ByteRate idle_rate_;
+  TimePoint unsaturated_time_;
+  TimePoint burst_time_ = infinite_past;
+  TimePoint saturation_time_ = infinite_past;
+  TimePoint skip_time_ = infinite_past;
+  TimePoint impairment_time_ = infinite_past;
+  std::optional<TimePoint> start_time_;
 };
 
 }  // namespace fogrelay::edge

@@ -27,6 +27,11 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
   EdgeSession& session = sessions_.get_session(peer);
   if (mask == session.direct_mask) return;
   const bool is_increase = count_stripes(mask) > count_stripes(session.direct_mask);
+  // A refusal by this rule is no shortfall, because the edge has promised the player nothing.
+  if (is_increase && sessions_.is_throttled(now, session)) {
+    session.refusal_end_time = now + context_.random.add_jitter(refusal_duration);
+    return;
+  }
   if (!sessions_.try_grant_stripes(now, peer, mask, demand, get_kept_rate(peer)))
     return refuse_player(now, peer, demand);
   if (is_increase) session.refusal_end_time.reset();
@@ -55,16 +60,18 @@ void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, Demand demand
   const Duration duration =
       demand == Demand::optional_grant ? optional_refusal_duration : refusal_duration;
   session.refusal_end_time = now + context_.random.add_jitter(duration);
-  // The home edge hears when the player is whole again, and its reports stop the others' joins.
+  // The home edge hears when the player has all its stripes again, so it reports the shortfall.
   const bool is_urgent = demand == Demand::urgent_grant && session.is_streaming();
-  if (session.debt || (is_urgent && session.is_home)) session.debt = Debt{now};
+  if (!session.has_shortfall() && is_urgent && session.is_home)
+    session.shortfall = Shortfall::refused;
+  session.shortfall_time = now;
   refusal_count_ += is_urgent ? 1 : 0;
   sessions_.update_reservations(now, peer);
 }
 
 void DirectAllocator::revoke_stripes(TimePoint now, PeerIndex peer) {
   sessions_.release_direct_stripes(now, peer);
-  sessions_.get_session(peer).debt = Debt{now};
+  sessions_.get_session(peer).shortfall = Shortfall::withdrawn;
   refuse_player(now, peer, Demand::urgent_grant);
   context_.queue.cancel_all(peer);
   context_.send_message(peer, sessions_.make_status(now, peer));

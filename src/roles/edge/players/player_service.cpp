@@ -429,7 +429,6 @@ void PlayerService::run_maintenance(TimePoint now) {
   }
   allocator_.shed_load(now);
   renditions_.plan_switches(now, queue_.get_admissible_count());
-  silent_count_ = sessions_.count_silent_players(now);
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
   context_.rollout.set_real_viewer_waiting(now, is_real_viewer_waiting());
   join_classes_.measure_growth(now);
@@ -456,6 +455,7 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   session.is_home = session.needs_start = true;
   session.admission_time = now;
   session.lease_issuer.player_id = session.key.value().player_id;
+  session.lease_issuer.start_time = context_.config.get_wall_time(now);
   session.stream_evidence = {};
   sessions_.update_reservations(now, peer);
   choose_start(now, peer, {});

@@ -40,8 +40,6 @@ class PlayerService {
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
-  // Players out of contact. They have left, or skip and cannot report it.
-  [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
   [[nodiscard]] RenditionPlanner& get_renditions() { return renditions_; }
   [[nodiscard]] StreamLimiter& get_limiter() { return limiter_; }
@@ -117,7 +115,6 @@ class PlayerService {
   std::set<PeerIndex> announced_peers_;        // They may not have received their admission.
   std::map<TrackId, MatchId> served_matches_;  // To which the direct stripes of each track belong.
   TimePoint catch_up_end_time_;
-  std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;
   PlaybackStatistics playback_;
 };

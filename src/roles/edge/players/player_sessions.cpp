@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration rejoin_priority_duration = 4h;  // After the lease's expiry.
 constexpr std::size_t max_held_count = 400'000;
+// Players report skips with their renewals, so an overload may be this much older than it seems.
+constexpr Duration overload_detection_delay = 500ms;
 constexpr Duration unavailable_duration = 1200ms;
 constexpr double control_stripe_count = 0.5;  // A player's control replies count towards its limit.
 constexpr double min_repair_stripe_count = 0.5;
@@ -108,9 +110,9 @@ void PlayerSessions::detach_session(PeerIndex peer) {
   EdgeSession session = std::exchange(get_session(peer), {});
   direct_grants_[peer] = {};
   if (session.key) attached_peers_.erase(*session.key);
-  const bool is_held =
-      session.has_left ||
-      (session.is_confirmed() && (session.is_home || session.direct_mask != 0 || session.debt));
+  const bool is_held = session.has_left ||
+                       (session.is_confirmed() &&
+                        (session.is_home || session.direct_mask != 0 || session.has_shortfall()));
   if (session.key && is_held && held_sessions_.size() < max_held_count) {
     const PlayerKey key = *session.key;
     held_sessions_.emplace(key, std::move(session));
@@ -121,7 +123,7 @@ void PlayerSessions::end_session(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_[peer];
   session.state = SessionState::unadmitted;
   session.is_home = false;
-  session.debt.reset();
+  session.shortfall = Shortfall::none;
   session.supply = {};
   release_direct_stripes(now, peer);
 }
@@ -231,6 +233,8 @@ bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack&
   // Several edges may have admitted the player. Its lease is from the one that it chose.
   read_admitted_track(peer, lease);
   if (!session.has_lease()) {
+    session.lease_issuer.start_time = parse_lease(lease).value().start_time;
+    session.admission_time.reset();
     session.state = SessionState::streaming;
     session.track = &track;
     update_reservations(now, peer);
@@ -249,8 +253,9 @@ Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) co
   Usage usage{.track_id = session.track->id,
               .weight = context_.get_weight(peer),
               .stripe_counts = {.direct = count_stripes(direct_mask)},
-              .has_debt = session.debt.has_value(),
-              .is_settled = !session.is_settling(session.renewal_time)};
+              .shortfall = session.shortfall,
+              .is_settled = !session.is_settling(session.renewal_time),
+              .renewal_time = session.renewal_time};
   if (!session.has_lease() || !session.is_home) return usage;
   StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
   counts.playing = data_stripe_count;
@@ -262,7 +267,7 @@ Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) co
   counts.unfilled = count_missing_stripes(
       session.is_streaming() ? session.count_supplied_stripes(direct_mask) : counts.direct);
   if (!session.is_streaming()) return usage;
-  counts.owed = session.debt ? counts.unfilled : 0;
+  counts.owed = session.has_shortfall() ? counts.unfilled : 0;
   counts.fog = std::min(data_stripe_count, session.fog_stripe_count);
   counts.revocable = session.fog_stripe_count - counts.fog;
   counts.redundant = counts.revocable > 0 ? data_stripe_count : 0;
@@ -273,11 +278,13 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_[peer];
   const std::uint32_t supplied_count = session.count_supplied_stripes(session.direct_mask);
   // A player that stays in contact and has long stopped asking confirms that it lacks nothing.
-  if (session.debt && (supplied_count >= data_stripe_count ||
-                       now - session.debt->refusal_time > get_hold_duration(context_.settings))) {
-    session.debt.reset();
+  if (session.has_shortfall() &&
+      (supplied_count >= data_stripe_count ||
+       now - session.shortfall_time > get_hold_duration(context_.settings))) {
+    session.shortfall = Shortfall::none;
   }
   direct_grants_[peer] = {session.direct_mask, session.track->id, count_burst_stripes(session)};
+  session.stream_evidence.set_direct_count(now, count_stripes(session.direct_mask));
   const Usage usage = describe_supply(peer, session.direct_mask);
   context_.ledger.update_usage(session.supply, usage);
   const std::uint32_t entitled_count = usage.stripe_counts.playing;
@@ -323,12 +330,11 @@ void PlayerSessions::release_direct_stripes(TimePoint now, PeerIndex peer) {
   update_reservations(now, peer);
 }
 
-std::size_t PlayerSessions::count_silent_players(TimePoint now) const {
-  const auto is_silent = std::bind_front(is_silent_session, now);
-  return static_cast<std::size_t>(std::ranges::count_if(sessions_, is_silent) +
-                                  std::ranges::count_if(held_sessions_, [&](const auto& entry) {
-                                    return is_silent(entry.second);
-                                  }));
+bool PlayerSessions::is_admitted_in_overload(const EdgeSession& session) const {
+  return context_.overload_start_time && !session.admission_time &&
+         session.lease_issuer.start_time >=
+             context_.config.get_wall_time(*context_.overload_start_time -
+                                           overload_detection_delay);
 }
 
 std::vector<PeerIndex> PlayerSessions::list_direct_peers() const {
@@ -342,7 +348,8 @@ std::vector<PeerIndex> PlayerSessions::list_direct_peers() const {
 EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_[peer];
   EdgeStatus status{.is_admitted = session.has_lease(),
-                    .is_unavailable = context_.is_unavailable || now < session.move_end_time,
+                    .is_unavailable = context_.is_unavailable || now < session.move_end_time ||
+                                      (session.has_lease() && is_admitted_in_overload(session)),
                     .track_id = session.track->id};
   if (status.is_unavailable || now < session.refusal_end_time) {
     status.referral_site_id = context_.referral_site_id;

@@ -52,11 +52,6 @@ struct DirectGrant {
   std::uint8_t burst_count = data_stripe_count;  // The most stripes of a chunk per pacing_interval.
 };
 
-// The edge has refused or withdrawn stripes that the player needs.
-struct Debt {
-  TimePoint refusal_time;  // The latest.
-};
-
 struct EdgeSession {
   std::optional<PlayerKey> key;             // From the first PlayerUpdate.
   const EdgeTrack* track = nullptr;         // Set with `key` or a lease.
@@ -88,6 +83,7 @@ struct EdgeSession {
   std::uint32_t other_direct_count = 0;
   StripeMask direct_mask = 0;
 
+  TimePoint throttle_end_time = infinite_past;  // After StreamVerdict::excess_stripes.
   std::optional<TimePoint> refusal_end_time;
   std::optional<TimePoint> move_end_time;  // Until then the player is asked to use another edge.
   LeaseIssuer lease_issuer;
@@ -103,13 +99,15 @@ struct EdgeSession {
   // When the edge last refused a repair that the player's downlink could not carry, and any other.
   TimePoint downlink_refusal_time = infinite_past;
   TimePoint capacity_refusal_time = infinite_past;
-  std::optional<Debt> debt;
-  Reservation supply;       // On `track`.
-  Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
+  Shortfall shortfall = Shortfall::none;
+  TimePoint shortfall_time;  // Of the latest refusal or withdrawal.
+  Reservation supply;        // On `track`.
+  Reservation entitlement;   // It outlives a switch, a stopped rendition and an absence.
   StreamEvidence stream_evidence;
   PlaybackTotals received_totals;
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
+  [[nodiscard]] bool has_shortfall() const { return shortfall != Shortfall::none; }
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
   [[nodiscard]] bool is_streaming() const { return state == SessionState::streaming; }
   // True until a player has had time to find fog nodes after its admission or switch.
@@ -182,6 +180,11 @@ class PlayerSessions {
   bool adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track, ByteView lease);
   // While the stream does not list the admitted rendition, the current one stands in for it.
   [[nodiscard]] const EdgeTrack& get_admitted_track(const EdgeSession& session) const;
+  // True if the session may get neither a repair nor a further direct stripe.
+  [[nodiscard]] bool is_throttled(TimePoint now, const EdgeSession& session) const {
+    return (now < session.throttle_end_time && !session.is_home) ||
+           is_admitted_in_overload(session);
+  }
   // Call after changing a session.
   void update_reservations(TimePoint now, PeerIndex peer);
   // Returns false, with no effect, unless the ledger has the egress beyond `kept_rate`.
@@ -190,8 +193,6 @@ class PlayerSessions {
   void release_direct_stripes(TimePoint now, PeerIndex peer);
   // Admitted players whose channel has closed.
   [[nodiscard]] std::size_t get_held_count() const;
-  // The players whose lease this edge counts, and whose renewal is overdue.
-  [[nodiscard]] std::size_t count_silent_players(TimePoint now) const;
   // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
   [[nodiscard]] const std::vector<DirectGrant>& get_direct_grants() const { return direct_grants_; }
   [[nodiscard]] std::vector<PeerIndex> list_direct_peers() const;
@@ -200,6 +201,8 @@ class PlayerSessions {
   [[nodiscard]] EdgeStatus make_status(TimePoint now, PeerIndex peer);
 
  private:
+  // True if another edge has admitted the player during this edge's present overload.
+  [[nodiscard]] bool is_admitted_in_overload(const EdgeSession& session) const;
   [[nodiscard]] Usage describe_supply(PeerIndex peer, StripeMask direct_mask) const;
   // Lets a successor have what `session` had.
   void release_to_successor(const EdgeSession& session);

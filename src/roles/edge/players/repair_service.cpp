@@ -88,7 +88,8 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
         sequence <= last_sequence ? track->store.find_chunk(sequence) : nullptr;
     const std::uint32_t stripe_count = count_stripes(mask);
     const bool is_in_time = can_arrive_in_time(context, chunk, now, request.downlink_delay);
-    const bool is_allowed = is_in_time && has_queue_room(context, session, mask) &&
+    const bool is_allowed = is_in_time && !sessions.is_throttled(now, session) &&
+                            has_queue_room(context, session, mask) &&
                             get_repair_budget(session, now) >= stripe_count;
     if (is_allowed) session.repair_bucket.consume_tokens(now, stripe_count);
     if (is_allowed && (request.is_catch_up ||

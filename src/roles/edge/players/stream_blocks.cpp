@@ -12,10 +12,15 @@ constexpr std::size_t max_block_count = 100'000;
 }  // namespace
 
 void StreamBlocks::add_verdict(TimePoint now, const StreamClaim& claim) {
-  if (blocks_.size() >= max_block_count) return;
+  if (blocks_.size() + throttle_end_times_.size() >= max_block_count) return;
   const TimePoint end_time =
-      now + (claim.verdict == StreamVerdict::overused_lease ? overuse_block_duration
-                                                            : excess_block_duration);
+      now + (claim.verdict == StreamVerdict::excess_stripes   ? claim.throttle_ms * 1ms
+             : claim.verdict == StreamVerdict::overused_lease ? overuse_block_duration
+                                                              : excess_block_duration);
+  if (claim.verdict == StreamVerdict::excess_stripes) {
+    throttle_end_times_[{claim.viewer_id, claim.player_id}] = end_time;
+    return;
+  }
   blocks_[{claim.viewer_id, claim.player_id}] = {claim.verdict, end_time};
   if (claim.verdict == StreamVerdict::too_many_starts)
     account_end_times_[claim.viewer_id] = end_time;
@@ -26,7 +31,14 @@ StreamVerdict StreamBlocks::find_verdict(std::uint64_t viewer_id, std::uint64_t 
   return block != nullptr ? block->verdict : StreamVerdict::none;
 }
 
+TimePoint StreamBlocks::get_throttle_end_time(std::uint64_t viewer_id,
+                                              std::uint64_t player_id) const {
+  const TimePoint* time = find_value(throttle_end_times_, std::pair{viewer_id, player_id});
+  return time != nullptr ? *time : infinite_past;
+}
+
 void StreamBlocks::remove_expired(TimePoint now) {
+  std::erase_if(throttle_end_times_, [&](const auto& entry) { return now >= entry.second; });
   std::erase_if(blocks_, [&](const auto& entry) { return now >= entry.second.end_time; });
   std::erase_if(account_end_times_, [&](const auto& entry) { return now >= entry.second; });
 }

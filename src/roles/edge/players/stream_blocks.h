@@ -13,6 +13,9 @@ class StreamBlocks {
   void add_verdict(TimePoint now, const StreamClaim& claim);
   // The verdict in force on the stream, or StreamVerdict::none.
   [[nodiscard]] StreamVerdict find_verdict(std::uint64_t viewer_id, std::uint64_t player_id) const;
+  // Until then the stream gets stripes only from its home edge.
+  [[nodiscard]] TimePoint get_throttle_end_time(std::uint64_t viewer_id,
+                                                std::uint64_t player_id) const;
   // True if the account may start no further stream here.
   [[nodiscard]] bool blocks_admission(std::uint64_t viewer_id) const {
     return account_end_times_.contains(viewer_id);
@@ -26,6 +29,7 @@ class StreamBlocks {
   };
 
   std::map<std::pair<std::uint64_t, std::uint64_t>, Block> blocks_;  // By viewer and player id.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> throttle_end_times_;
   std::map<std::uint64_t, TimePoint> account_end_times_;
 };
 

@@ -33,7 +33,10 @@ bool StreamLimiter::accept_message(TimePoint now, PeerIndex peer, const ControlM
   const std::uint64_t viewer_id = context_.server.get_peer(peer).id;
   // The session verifies the lease when it adopts it. An admission replaces this player id.
   const std::optional<Lease> lease = parse_lease(get_lease_bytes(message));
-  if (lease && !session.has_lease()) session.lease_issuer.player_id = lease->player_id;
+  if (lease && !session.has_lease()) {
+    session.lease_issuer.player_id = lease->player_id;
+    session.throttle_end_time = blocks_.get_throttle_end_time(viewer_id, lease->player_id);
+  }
   StreamVerdict verdict =
       lease ? blocks_.find_verdict(viewer_id, lease->player_id) : StreamVerdict::none;
   if (update != nullptr && verdict == StreamVerdict::none) {
@@ -53,8 +56,19 @@ void StreamLimiter::handle_verdict(TimePoint now, const StreamClaim& claim) {
   if (peer < sessions_.get_session_count() && sessions_.get_session(peer).has_lease() &&
       sessions_.get_session(peer).lease_issuer.player_id == claim.player_id &&
       context_.server.get_peer(peer).id == claim.viewer_id) {
+    if (claim.verdict == StreamVerdict::excess_stripes)
+      return throttle_session(now, peer, now + claim.throttle_ms * 1ms);
     enforce_verdict(now, peer, claim.verdict);
   }
+}
+
+void StreamLimiter::throttle_session(TimePoint now, PeerIndex peer, TimePoint end_time) {
+  EdgeSession& session = sessions_.get_session(peer);
+  session.throttle_end_time = end_time;
+  if (session.is_home || session.direct_mask == 0) return;
+  sessions_.release_direct_stripes(now, peer);
+  session.refusal_end_time = end_time;
+  context_.send_message(peer, sessions_.make_status(now, peer));
 }
 
 // A denial stops an unmodified player for good. An overused lease only loses this edge.
@@ -75,10 +89,10 @@ std::vector<RunningStream> StreamLimiter::collect_claims(TimePoint now) {
     if (!session.has_lease()) continue;
     const std::uint64_t viewer_id = context_.server.get_peer(peer).id;
     const std::optional<RunningStream> stream = session.stream_evidence.take_claim(
+        now,
         {.viewer_id = viewer_id,
          .player_id = session.lease_issuer.player_id,
          .session_index = peer,
-         .stripe_count = count_stripes(session.direct_mask),
          .is_home = session.is_home,
          .max_stream_count =
              unlimited_viewer_ids_.contains(viewer_id) ? 0 : context_.config.max_stream_count},

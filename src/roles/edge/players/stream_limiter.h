@@ -22,6 +22,7 @@ class StreamLimiter {
   [[nodiscard]] std::vector<RunningStream> collect_claims(TimePoint now);
 
  private:
+  void throttle_session(TimePoint now, PeerIndex peer, TimePoint end_time);
   void enforce_verdict(TimePoint now, PeerIndex peer, StreamVerdict verdict);
 
   EdgeContext& context_;

@@ -85,7 +85,7 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
     const std::uint32_t direct_count = usage.stripe_counts.direct;
     const double class_share = join_classes.is_expensive(session.join_class) ? 1 : cheap_edge_share;
     const double edge_share = std::max(class_share, 1.0 * direct_count / data_stripe_count);
-    if (session.is_settling(now) && !session.debt) {
+    if (session.is_settling(now) && !session.has_shortfall()) {
       const ByteRate present_rate = ledger.get_stripe_rate(usage.track_id) * usage.weight *
                                     (direct_count + usage.stripe_counts.unfilled);
       const ByteRate settled_rate =

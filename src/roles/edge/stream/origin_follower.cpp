@@ -81,7 +81,6 @@ void OriginFollower::send_polls(TimePoint now) {
                       .needs_relay = needs_relay,
                       .latest_sequence = proof.sequence,
                       .key_id = proof.key_id,
-                      .overload = local_overload_.get_ages(now),
                       .track_id = track_id,
                       .index_requests = {index_.make_request(track_id, {})}};
       poll.publication_mac = proof.mac;
@@ -129,7 +128,6 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   epoch_ = std::max(epoch_, status.epoch);
   const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
   if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
-  cluster_overload_.merge_ages(now, status.overload);
   add_catalog_tracks(now);
   listener_.handle_status(now, status);
   if (now - answered_time_ >= answer_timeout) has_caught_up_ = false;

@@ -6,7 +6,6 @@
 
 #include "transport/origin_client.h"
 #include "wire/catalog.h"
-#include "wire/overload_history.h"
 #include "wire/stream_index.h"
 
 namespace fogrelay::edge {
@@ -61,9 +60,6 @@ class OriginFollower final : private OriginClientListener {
   }
   // Bounds the error of the origin times of the latest epoch.
   [[nodiscard]] Duration get_clock_uncertainty(TimePoint now) const;
-  // Polls carry `history` to the origins, which return that of all edges.
-  void set_local_overload(const OverloadHistory& history) { local_overload_ = history; }
-  [[nodiscard]] OverloadHistory get_cluster_overload() const { return cluster_overload_; }
   // The reference is valid as long as *this.
   [[nodiscard]] const ContentKeyCache& get_content_keys() const {
     return client_.get_content_keys();
@@ -101,8 +97,6 @@ class OriginFollower final : private OriginClientListener {
   bool has_caught_up_ = false;
   std::uint32_t epoch_ = 0;
   std::size_t source_index_ = 0;  // The origin that was last heard.
-  OverloadHistory local_overload_;
-  OverloadHistory cluster_overload_;
   // A track that leaves the catalog stays here: its last chunks may be missing, and it may return.
   std::map<TrackId, Track> tracks_;
 };

@@ -158,19 +158,20 @@ TEST_F(DirectAllocatorTest, GrantsNoOptionalStripeWhileTheEdgeIsUnavailable) {
   EXPECT_EQ(request_stripes(0, 1, Demand::urgent_grant).direct_mask, 1);
 }
 
-TEST_F(DirectAllocatorTest, OnlyAnUrgentRefusalAtTheHomeEdgeCreatesADebt) {
+TEST_F(DirectAllocatorTest, OnlyAnUrgentRefusalAtTheHomeEdgeCreatesAShortfall) {
   set_feed_stripes(990);
   context.referral_site_id = 7;
   sessions.get_session(0).is_home = true;
   EXPECT_EQ(request_stripes(0, 20, Demand::ordinary_grant).referral_site_id, 7);
   request_stripes(1, 20, Demand::urgent_grant);
-  EXPECT_EQ(context.ledger.get_debt_count(), 0);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 0);
   request_stripes(0, 20, Demand::urgent_grant);
   EXPECT_EQ(allocator.get_refusal_count(), 2);
-  EXPECT_EQ(context.ledger.get_budget(Demand::join).reason, BudgetReason::debt);
+  EXPECT_EQ(context.ledger.get_starved_count(), 1);
+  EXPECT_EQ(context.ledger.get_budget(Demand::join).rate, ByteRate{});
 }
 
-TEST_F(DirectAllocatorTest, ADebtEndsWithThePlayersConfirmationOrItsSession) {
+TEST_F(DirectAllocatorTest, AShortfallEndsWithThePlayersConfirmationOrItsSession) {
   set_feed_stripes(990);
   const auto report_supply = [&](PeerIndex peer, std::uint32_t fog_stripe_count) {
     sessions.get_session(peer).fog_stripe_count = fog_stripe_count;
@@ -183,17 +184,37 @@ TEST_F(DirectAllocatorTest, ADebtEndsWithThePlayersConfirmationOrItsSession) {
   sessions.detach_session(2);
   sessions.remove_expired(now += context.settings.grace_period);
   report_supply(0, 19);
-  EXPECT_EQ(context.ledger.get_debt_count(), 3);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 3);
   report_supply(0, 20);
-  EXPECT_EQ(context.ledger.get_debt_count(), 2);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 2);
   request_stripes(1, 20);
   sessions.remove_expired(now += context.settings.grace_period);
   report_supply(1, 0);
-  EXPECT_EQ(context.ledger.get_debt_count(), 1);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 1);
   // A player that claims a deficit and asks for nothing must not stop joins for ever.
   now += context.settings.grace_period;
   report_supply(1, 0);
-  EXPECT_EQ(context.ledger.get_debt_count(), 0);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 0);
+}
+
+TEST_F(DirectAllocatorTest, OverloadedEdgeRefusesOnlyPlayersThatWereAdmittedSince) {
+  context.overload_start_time = now - 3s;
+  sessions.get_session(0).lease_issuer.start_time = context.config.get_wall_time(now - 5s);
+  sessions.get_session(1).lease_issuer.start_time = context.config.get_wall_time(now - 2s);
+  EXPECT_EQ(request_stripes(0, 20).direct_mask, make_mask(20));
+  const EdgeStatus refusal = request_stripes(1, 20);
+  EXPECT_EQ(refusal.direct_mask, 0);
+  EXPECT_TRUE(refusal.is_unavailable);
+  EXPECT_GT(refusal.retry_after, 0us);
+  context.overload_start_time.reset();
+  EXPECT_EQ(request_stripes(1, 20).direct_mask, make_mask(20));
+}
+
+TEST_F(DirectAllocatorTest, ThrottledLeaseGetsStripesOnlyFromItsHomeEdge) {
+  sessions.get_session(0).throttle_end_time = now + 5s;
+  EXPECT_EQ(request_stripes(0, 20).direct_mask, 0);
+  sessions.get_session(0).is_home = true;
+  EXPECT_EQ(request_stripes(0, 20).direct_mask, make_mask(20));
 }
 
 TEST_F(DirectAllocatorTest, HoldsTheSlotsOfAnAbsentPlayerForTheGracePeriod) {
@@ -231,7 +252,7 @@ TEST_F(DirectAllocatorTest, RevokesOnlyWhatNoLongerFitsOnceTheBacklogIsHalfTheDe
   context.ledger.set_capacity(stripe_rate * 50);
   allocator.shed_load(now);
   EXPECT_EQ(sessions.list_direct_peers().size(), player_count - 1);
-  EXPECT_EQ(context.ledger.get_debt_count(), 1);
+  EXPECT_EQ(context.ledger.get_shortfall_count(), 1);
 }
 
 TEST_F(DirectAllocatorTest, RevokesNothingForFeedsThatItDoesNotSend) {

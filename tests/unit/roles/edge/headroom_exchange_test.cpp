@@ -39,6 +39,7 @@ struct FakeEdge final : IdleListener {
   HeadroomReport report = make_report();
   int request_count = 0;
   bool is_silent = false;
+  Duration reply_delay{};
 };
 
 // The exchange of site 0. The other edges have the stream, and are exactly full.
@@ -57,7 +58,8 @@ class HeadroomExchangeTest : public testing::Test {
         if (edge.is_silent) continue;
         edge.server.handle_datagram(now, config.cluster->sites[0].edge, request);
         for (const SentDatagram& reply : edge.network.take_datagrams()) {
-          std::ignore = exchange.handle_datagram(now + delay, address, reply.bytes);
+          std::ignore =
+              exchange.handle_datagram(now + delay + edge.reply_delay, address, reply.bytes);
         }
       }
     }
@@ -71,10 +73,11 @@ class HeadroomExchangeTest : public testing::Test {
     return site_ids;
   }
 
-  [[nodiscard]] bool is_overloaded(bool are_origins_silent = false) const {
+  [[nodiscard]] bool is_saturated(std::uint32_t feed_count = 0,
+                                  bool are_origins_silent = false) const {
     OverloadDetector detector;
-    exchange.update_detector(now, {.player_count = 10}, detector, are_origins_silent);
-    return detector.is_overloaded(now);
+    exchange.detect_saturation(now + 60ms, feed_count, are_origins_silent, detector);
+    return detector.is_saturated(now + 60ms);
   }
 
   TimePoint now{100s};
@@ -130,66 +133,54 @@ TEST_F(HeadroomExchangeTest, IgnoresExpiredReports) {
   EXPECT_EQ(exchange.get_deficit_share(now + 3s, stream_rate).bytes_per_second, 0);
 }
 
-TEST_F(HeadroomExchangeTest, CombinesTheSkipsOfOneNeighborWithTheSaturationOfAnother) {
-  edges[1].report = {.player_count = 10, .skipping_count = 5};
+TEST_F(HeadroomExchangeTest, KeepsTheSkipCountsOfASilentNeighborUntilItIsPresumedDead) {
+  edges[1].report = {.player_count = 10, .skipping_count = 5, .impaired_count = 2};
   exchange_reports();
-  EXPECT_FALSE(is_overloaded());
-  edges[2].report.saturation_age = 1ms;
-  exchange_reports();
-  EXPECT_TRUE(is_overloaded());
+  const SkipCounts counts = exchange.add_neighbor_skips(now + 2s, {100, 1, 0});
+  EXPECT_THAT(counts, testing::FieldsAre(110, 6, 2));
+  EXPECT_EQ(exchange.add_neighbor_skips(now + 12s, {}).skipping_count, 0);
 }
 
-TEST_F(HeadroomExchangeTest, CountsADelayedReportAsSaturationOnlyIfEitherEdgeHasFewFeeds) {
-  const auto is_saturated = [&](std::uint32_t own_feed_count, std::uint32_t other_feed_count) {
-    for (FakeEdge& edge : edges) edge.report.feed_count = other_feed_count;
-    exchange_reports();
-    exchange_reports(0, 60ms);
-    OverloadDetector detector;
-    exchange.update_detector(now + 60ms, {.feed_count = own_feed_count}, detector);
-    return detector.is_any_edge_saturated(now + 60ms);
-  };
-  EXPECT_TRUE(is_saturated(0, 400));
-  EXPECT_TRUE(is_saturated(400, 0));
-  EXPECT_FALSE(is_saturated(400, 400));
-}
-
-TEST_F(HeadroomExchangeTest, ImpairedPlayersStopJoinsOnlyWithConsecutiveDelayedReports) {
-  edges[1].report = {.player_count = 100, .skipping_count = 5, .impaired_count = 5};
-  for (int report_index = 0; report_index < 9; ++report_index) {
-    exchange_reports(0, report_index % 4 == 0 ? 0ms : 60ms);
-    EXPECT_FALSE(is_overloaded()) << "report_index=" << report_index;
-  }
-  for (int report_index = 0; report_index < 4; ++report_index) exchange_reports(0, 60ms);
-  EXPECT_TRUE(is_overloaded());
-}
-
-TEST_F(HeadroomExchangeTest, CountsASilentNeighborAsSaturatedUntilItIsPresumedDead) {
-  edges[1].report = {.player_count = 10, .skipping_count = 5};
+TEST_F(HeadroomExchangeTest, DelayedRepliesShowASaturationOnlyToAnEdgeWithFewFeeds) {
   exchange_reports();
-  now += 2s;
-  EXPECT_TRUE(is_overloaded());
-  now += 10s;
-  EXPECT_FALSE(is_overloaded());
+  exchange_reports(0, 60ms);
+  EXPECT_TRUE(is_saturated(0));
+  EXPECT_FALSE(is_saturated(400));
 }
 
-TEST_F(HeadroomExchangeTest, ADeadNeighborAndOneSkippingViewerAreNoOverload) {
-  edges[1].report = {.player_count = 10, .skipping_count = 1};
+TEST_F(HeadroomExchangeTest, OneSlowOrSilentNeighborIsNoSaturationOfThisEdge) {
   exchange_reports();
+  edges[2].reply_delay = 60ms;
+  exchange_reports();
+  EXPECT_FALSE(is_saturated());
   edges[2].is_silent = true;
   for (int report_index = 0; report_index < 6; ++report_index) {
     exchange_reports();
-    EXPECT_FALSE(is_overloaded());
+    EXPECT_FALSE(is_saturated());
   }
-  EXPECT_TRUE(is_overloaded(/*are_origins_silent=*/true));
+  EXPECT_TRUE(is_saturated(0, /*are_origins_silent=*/true));
 }
 
-TEST_F(HeadroomExchangeTest, CountsANeighborAsSaturatedIfADelayPrecededItsSilence) {
-  edges[1].report = {.player_count = 10, .skipping_count = 1};
+TEST_F(HeadroomExchangeTest, SilenceOfMostNeighborsSuggestsASaturation) {
   exchange_reports();
-  exchange_reports(0, 60ms);
-  edges[2].is_silent = true;
-  for (int report_index = 0; report_index < 6; ++report_index) exchange_reports();
-  EXPECT_TRUE(is_overloaded());
+  edges[1].is_silent = edges[2].is_silent = true;
+  for (int report_index = 0; report_index < 3; ++report_index) exchange_reports();
+  EXPECT_TRUE(is_saturated(400));
+}
+
+TEST_F(HeadroomExchangeTest, OnlyConsecutiveDelayedRepliesAreALastingSaturation) {
+  const auto is_overloaded_with_impaired_players = [&] {
+    OverloadDetector detector;
+    exchange.detect_saturation(now + 60ms, 0, false, detector);
+    detector.record_skips(now + 60ms, {100, 5, 5});
+    return detector.get_overload_start_time().has_value();
+  };
+  for (int report_index = 0; report_index < 9; ++report_index) {
+    exchange_reports(0, report_index % 4 == 0 ? 0ms : 60ms);
+    EXPECT_FALSE(is_overloaded_with_impaired_players()) << "report_index=" << report_index;
+  }
+  for (int report_index = 0; report_index < 4; ++report_index) exchange_reports(0, 60ms);
+  EXPECT_TRUE(is_overloaded_with_impaired_players());
 }
 
 TEST_F(HeadroomExchangeTest, RefersToNeighborsWithASpareStreamBeforeRelayingAReferral) {
@@ -240,117 +231,6 @@ TEST_F(ManySitesTest, RefersToAnyOtherSiteIfAllNeighborsAreSilent) {
   const std::set<std::uint32_t> site_ids = sample_referrals(false);
   EXPECT_EQ(site_ids.size(), 24);
   EXPECT_FALSE(site_ids.contains(0));
-}
-
-// Exchanges reports with other edges as an Edge does.
-struct RelayingEdge final : IdleListener {
-  RelayingEdge(const EdgeConfig& config, std::uint32_t site_id, Random& random)
-      : identity(config.keys, random),
-        exchange(config, site_id, identity, network),
-        server(config, {.accepts_clients = false}, network, *this, random) {}
-
-  void handle_message(TimePoint now, PeerIndex peer, ByteView message) override {
-    const auto request = std::get<HeadroomReport>(decode_control_message(message).value());
-    detector.merge_report(now, request);
-    report.request_time = request.request_time;
-    server.send_message(peer, encode_control_message(report));
-  }
-
-  RecordingNetwork network;
-  ClientIdentity identity;
-  HeadroomExchange exchange;
-  ChannelServer server;
-  OverloadDetector detector;
-  HeadroomReport report{.player_count = 100};
-};
-
-class CountryTest : public testing::Test {
- protected:
-  static constexpr std::uint32_t site_count = 300;
-  static constexpr Duration tick_interval = 25ms;
-  static constexpr std::uint32_t ticks_per_report = 20;
-
-  CountryTest() {
-    while (edges.size() < site_count) edges.emplace_back(config, edges.size(), random);
-    run_for(1s);
-  }
-
-  // Returns the number of edges that then admit nobody.
-  std::ptrdiff_t run_for(Duration duration) {
-    for (const TimePoint end_time = now + duration; now < end_time; now += tick_interval) {
-      if (saturated_edge != nullptr) saturated_edge->detector.record_saturation(now);
-      for (std::uint32_t id = 0; id < site_count; ++id) {
-        RelayingEdge& edge = edges[id];
-        edge.exchange.update_detector(now, edge.report, edge.detector);
-        edge.detector.fill_report(now, edge.report);
-        if ((now.time_since_epoch() / tick_interval + id) % ticks_per_report != 0) continue;
-        edge.exchange.send_reports(now, edge.report);
-        deliver_datagrams(id);
-      }
-    }
-    return std::ranges::count_if(
-        edges, [&](const RelayingEdge& edge) { return edge.detector.is_overloaded(now); });
-  }
-
-  void deliver_datagrams(std::uint32_t sender_id) {
-    const Address source = config.cluster->sites[sender_id].edge;
-    for (const auto& [address, bytes] : edges[sender_id].network.take_datagrams()) {
-      RelayingEdge& edge = edges.at(address.get_ipv4());
-      if (!edge.exchange.handle_datagram(now, source, bytes))
-        edge.server.handle_datagram(now, source, bytes);
-      deliver_datagrams(address.get_ipv4());
-    }
-  }
-
-  TimePoint now{100s};
-  EdgeConfig config = make_edge_config(site_count);
-  Random random{expand_test_seed(2)};
-  std::deque<RelayingEdge> edges;
-  RelayingEdge* saturated_edge = nullptr;
-};
-
-TEST_F(CountryTest, AllEdgesKnowOfOneEdgesStarvedPlayersWhileItHasAny) {
-  edges[7].report.has_starved_players = true;
-  EXPECT_EQ(run_for(1s), site_count);
-  EXPECT_EQ(run_for(3s), site_count);
-  edges[7].report.has_starved_players = false;
-  EXPECT_EQ(run_for(2s), 0);
-}
-
-TEST_F(CountryTest, StarvedPlayerStopsOtherEdgesOnlyIfTheClusterIsNearlyFull) {
-  const auto set_utilization = [&](std::uint64_t percentage) {
-    for (RelayingEdge& edge : edges) {
-      edge.report.capacity = Bitrate{100'000'000};
-      edge.report.committed_rate = Bitrate{percentage * 1'000'000};
-    }
-    run_for(1s);
-  };
-  set_utilization(50);
-  edges[7].report.has_starved_players = true;
-  EXPECT_EQ(run_for(1s), 0);
-  for (const RelayingEdge& edge : edges) EXPECT_FALSE(edge.exchange.has_uncovered_players(now));
-  set_utilization(95);
-  EXPECT_EQ(run_for(1s), site_count);
-}
-
-TEST_F(CountryTest, NoEdgeAdmitsWhileOneCannotRestoreALoweredPlayer) {
-  edges[7].report.audience = AudienceReport{.lowered_count = 1};
-  EXPECT_EQ(run_for(1s), site_count);
-  edges[7].report.audience = AudienceReport{};
-  EXPECT_EQ(run_for(2s), 0);
-}
-
-TEST_F(CountryTest, LoweredPlayerThatItsEdgeCanRestoreStopsNoOtherEdge) {
-  edges[7].report.audience = AudienceReport{.lowered_count = 1, .covered_count = 1};
-  EXPECT_EQ(run_for(1s), 0);
-  for (const RelayingEdge& edge : edges) EXPECT_FALSE(edge.exchange.has_uncovered_players(now));
-}
-
-TEST_F(CountryTest, AllEdgesCombineTheSkipsAtOneEdgeWithTheSaturationOfAnother) {
-  edges[7].report.skipping_count = 50;
-  EXPECT_EQ(run_for(1s), 0);
-  saturated_edge = &edges[200];
-  EXPECT_EQ(run_for(1s), site_count);
 }
 
 }  // namespace

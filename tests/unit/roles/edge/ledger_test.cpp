@@ -46,7 +46,8 @@ TEST_F(LedgerTest, GivesEachDemandWhatTheReservationsLeave) {
   };
   const Usage full{high_track, 1, {.feed = 100, .direct = 100, .fog = 10'000, .playing = 10'100}};
   const Usage joining{high_track, 1, {.unfilled = 200, .playing = 200}};
-  const Usage starved{high_track, 1, {.unfilled = 5, .owed = 5, .playing = 20}, true};
+  const Usage starved{high_track, 1, {.unfilled = 5, .owed = 5, .playing = 20}, Shortfall::refused};
+  const Usage shed{high_track, 1, {.unfilled = 5, .owed = 5, .playing = 20}, Shortfall::withdrawn};
   const Usage lowered{low_track, 1, {.direct = 400, .playing = 400}};
   const Usage lowered_on_fog{low_track, 1, {.supply = 8000, .fog = 400, .playing = 400}};
   const Usage raised{high_track, 1, {.direct = 400, .playing = 400}};
@@ -60,9 +61,10 @@ TEST_F(LedgerTest, GivesEachDemandWhatTheReservationsLeave) {
            {"a join leaves all of it", full, {}, join, 280},
            {"a join leaves what earlier joins may need", joining, {}, join, 780},
            {"a grant does not", joining, {}, urgent_grant, 997},
-           {"a debt stops joins", starved, {}, join, 0},
-           {"a debt stops successors", starved, {}, successor_join, 0},
-           {"a debt does not stop grants", starved, {}, urgent_grant, 997},
+           {"a join leaves a refused player a further stream", starved, {}, join, 955},
+           {"a withdrawal stops joins", shed, {}, join, 0},
+           {"a withdrawal stops successors", shed, {}, successor_join, 0},
+           {"a withdrawal does not stop grants", shed, {}, urgent_grant, 997},
            {"an entitlement outlives a switch down", lowered, high, join, 580},
            {"a restoration may take it", lowered, high, restore, 880},
            {"idle fog slots hold it, with their reserve", lowered_on_fog, high, join, 960},
@@ -174,6 +176,19 @@ TEST_F(LedgerTest, WaivesTheRepairReserveByTheUtilizationOfTheWholeFog) {
   EXPECT_GT(ledger.get_committed(), ledger.get_reserve());
   ledger.set_client_shares(0.25, 0.22);
   EXPECT_EQ(ledger.get_committed(), ledger.get_reserve());
+}
+
+TEST_F(LedgerTest, CountsTheLeasesThatWereLastRenewedBeforeATime) {
+  const auto renew_lease = [&](Reservation& reservation, TimePoint time) {
+    ledger.update_usage(reservation, {.stripe_counts = {.playing = 20}, .renewal_time = time});
+  };
+  renew_lease(first, now);
+  renew_lease(second, now + 2s);
+  EXPECT_EQ(ledger.count_silent_leases(now + 1s), 1);
+  EXPECT_EQ(ledger.count_silent_leases(now + 3s), 2);
+  renew_lease(first, now + 4s);
+  second = {};
+  EXPECT_EQ(ledger.count_silent_leases(now + 3s), 0);
 }
 
 }  // namespace

@@ -1,86 +1,59 @@
 #include "roles/edge/capacity/overload_detector.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 namespace fogrelay::edge {
 namespace {
 
-constexpr TimePoint start_time{100s};
+class OverloadDetectorTest : public testing::Test {
+ protected:
+  static constexpr ByteRate capacity{4000};
 
-void relay_report(TimePoint now, const OverloadDetector& sender, OverloadDetector& receiver) {
-  HeadroomReport report;
-  sender.fill_report(now, report);
-  receiver.merge_report(now, report);
-}
-
-TEST(OverloadDetectorTest, CombinesObservationsOfDifferentEdgesAcrossRelays) {
-  OverloadDetector saturated;
-  OverloadDetector skipping;
-  OverloadDetector idle;
-  saturated.record_saturation(start_time);
-  skipping.record_skips(start_time, 1, 100);
-  EXPECT_FALSE(saturated.is_overloaded(start_time));
-  EXPECT_FALSE(skipping.is_overloaded(start_time));
-  relay_report(start_time + 500ms, saturated, skipping);
-  relay_report(start_time + 1s, skipping, idle);
-  EXPECT_TRUE(idle.is_overloaded(start_time + 1s));
-}
-
-TEST(OverloadDetectorTest, UsesButDoesNotRelayTheHistoryOfAnOrigin) {
-  OverloadHistory origin_history;
-  origin_history.merge_ages(start_time, OverloadAges{.skip_age = 0us});
-  OverloadDetector detector;
-  detector.record_suspicion(start_time);
-  EXPECT_FALSE(detector.is_overloaded(start_time, origin_history));
-  origin_history.merge_ages(start_time, OverloadAges{.saturation_age = 0us});
-  EXPECT_TRUE(detector.is_overloaded(start_time, origin_history));
-  EXPECT_FALSE(detector.get_history().get_ages(start_time));
-  EXPECT_FALSE(detector.is_overloaded(start_time + 2s, origin_history));
-}
-
-TEST(OverloadDetectorTest, IgnoresASmallShareOfSkippingPlayers) {
-  OverloadDetector detector;
-  detector.record_saturation(start_time);
-  detector.record_skips(start_time, 4, 1000);
-  EXPECT_FALSE(detector.is_overloaded(start_time));
-}
-
-TEST(OverloadDetectorTest, ImpairedPlayersCountOnlyWithALastingSaturation) {
-  OverloadDetector skipping;
-  OverloadDetector saturated;
-  OverloadDetector idle;
-  skipping.record_skips(start_time, 20, 1000, 18);
-  saturated.record_burst(start_time);
-  saturated.record_suspicion(start_time);
-  for (const OverloadDetector* sender : {&skipping, &saturated})
-    relay_report(start_time, *sender, idle);
-  EXPECT_FALSE(idle.is_overloaded(start_time));
-  saturated.record_saturation(start_time);
-  relay_report(start_time, saturated, idle);
-  EXPECT_TRUE(idle.is_overloaded(start_time));
-}
-
-TEST(OverloadDetectorTest, OtherSkipsCountWithABurstToo) {
-  OverloadDetector detector;
-  detector.record_skips(start_time, 20, 1000, 14);
-  detector.record_burst(start_time);
-  EXPECT_TRUE(detector.is_overloaded(start_time));
-}
-
-TEST(OverloadDetectorTest, ObservationsExpireInACycleOfDelayedRelays) {
-  OverloadDetector detector;
-  detector.record_saturation(start_time);
-  detector.record_skips(start_time, 1, 100);
-  TimePoint now = start_time;
-  for (int relay_count = 0; relay_count < 20; ++relay_count) {
-    HeadroomReport report;
-    detector.fill_report(now, report);
-    now += 500ms;
-    OverloadDetector receiver;
-    receiver.merge_report(now, report);
-    detector = receiver;
+  // Returns true if the edge is overloaded at the end.
+  bool run_for(Duration duration, double utilization, const SkipCounts& counts) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      now += 250ms;
+      sent_byte_count += static_cast<std::uint64_t>(1000 * utilization);
+      detector.add_egress_sample(now, sent_byte_count, capacity);
+      detector.record_skips(now, counts);
+    }
+    return detector.get_overload_start_time().has_value();
   }
-  EXPECT_FALSE(detector.is_overloaded(now));
+
+  TimePoint now{100s};
+  std::uint64_t sent_byte_count = 0;
+  OverloadDetector detector;
+};
+
+TEST_F(OverloadDetectorTest, NeedsBothSkipsAndASaturation) {
+  EXPECT_FALSE(run_for(5s, 1.0, {1000, 5}));
+  EXPECT_FALSE(run_for(5s, 0.85, {1000, 0}));
+  EXPECT_FALSE(run_for(5s, 0.85, {1000, 500}));
+  EXPECT_TRUE(run_for(1s, 0.95, {1000, 6}));
+}
+
+TEST_F(OverloadDetectorTest, ImpairedPlayersCountOnlyWithALastingSaturation) {
+  const SkipCounts counts{1000, 20, 20};
+  run_for(2s, 0.5, counts);
+  EXPECT_FALSE(run_for(1500ms, 1.0, counts));
+  EXPECT_TRUE(run_for(1s, 1.0, counts));
+  EXPECT_FALSE(run_for(3s, 1.0, {1000, 10, 10}));
+}
+
+TEST_F(OverloadDetectorTest, KeepsTheStartOfAnOverloadAcrossShortInterruptions) {
+  ASSERT_TRUE(run_for(3s, 1.0, {100, 5}));
+  const std::optional<TimePoint> start_time = detector.get_overload_start_time();
+  run_for(1500ms, 1.0, {100, 0});
+  run_for(1s, 1.0, {100, 5});
+  EXPECT_EQ(detector.get_overload_start_time(), start_time);
+  EXPECT_FALSE(run_for(3s, 0.5, {100, 5}));
+}
+
+TEST_F(OverloadDetectorTest, IdleRateEndsAtTheSaturation) {
+  run_for(2s, 0.5, {});
+  EXPECT_DOUBLE_EQ(detector.get_idle_rate().bytes_per_second, 1600);
+  run_for(2s, 1.0, {});
+  EXPECT_DOUBLE_EQ(detector.get_idle_rate().bytes_per_second, 0);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // What a player that lies in its updates can take from edges and fog nodes.
 #include "testing/fakes/modified_player.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/fog/fog_node.h"
@@ -45,30 +44,28 @@ double count_streams(const std::vector<const TestNode*>& hosts) {
   return count;
 }
 
-TEST(ModifiedPlayerTest, OneLeaseKeepsAtMostThreeStreams) {
-  for (const bool uses_repair_requests : {false, true}) {
-    SmallCluster cluster({}, 40, 0, 8);
+TEST(ModifiedPlayerTest, OneLeaseTakesAtMostTwoStreamsOnAverage) {
+  for (const auto& [edge_count, uses_repair_requests] :
+       {std::pair{4, false}, {8, false}, {8, true}}) {
+    SmallCluster cluster({}, 40, 0, edge_count);
     const TestNode& host =
         add_modified_player(cluster, {.requests_direct_stream = true,
                                       .reuses_lease = true,
                                       .uses_repair_requests = uses_repair_requests});
-    cluster.run_for(10s);
-    ASSERT_EQ(count_streams({&host}), 8);
-    cluster.run_for(80s);
-    for (int second = 0; second < 60; ++second) {
-      cluster.run_for(1s);
-      ASSERT_EQ(count_streams({&host}), 3) << uses_repair_requests;
-    }
+    const TestNode& other_host = add_modified_player(cluster, {.requests_direct_stream = true});
+    const auto count_stripes = [](const TestNode& node) {
+      return MetricReader{node}.values.at("stripe_packet_count");
+    };
+    cluster.run_for(8s);
+    ASSERT_EQ(count_streams({&host}), edge_count);
+    cluster.run_for(32s);
+    const double start_count = count_stripes(host);
+    const double other_start_count = count_stripes(other_host);
+    cluster.run_for(200s);
+    const double stream_count =
+        (count_stripes(host) - start_count) / (count_stripes(other_host) - other_start_count);
+    EXPECT_NEAR(stream_count, 2, 0.1) << edge_count << " " << uses_repair_requests;
   }
-}
-
-// journal/modified-players.md
-TEST(ModifiedPlayerTest, OpenBugOneLeaseHoldsAtMostTwoStreams) {
-  SmallCluster cluster({}, 40, 0, 4);
-  const TestNode& host =
-      add_modified_player(cluster, {.requests_direct_stream = true, .reuses_lease = true});
-  cluster.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_streams({&host}), 2), "count_streams");
 }
 
 TEST(ModifiedPlayerTest, FalseUpdatesDoNotEvadeTheStreamLimit) {
