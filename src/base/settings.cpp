@@ -63,6 +63,9 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
         "Ask a fog node with spare upload for a lost stripe before asking an edge.");
   visit("low_delay", settings.low_delay, Range{},
         "Players never hold a keyframe for a switch down, so a large failure makes them skip.");
+  visit("repair_interval_ms", settings.repair_interval, Range{0, 10'000},
+        "Mean time between a player's repair requests to edges. Further losses are batched while "
+        "their deadlines allow it. 0 sends each request at once.");
   visit("fog_loss_reserve", settings.fog_loss_reserve, Range{0, 1},
         "Share of the fog stripes in use that edges can replace at once.");
   visit("repair_reserve", settings.repair_reserve, Range{0, 1},

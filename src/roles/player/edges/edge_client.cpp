@@ -149,7 +149,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     return;
   const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : rtt_estimate;
   if (is_reply) edge.add_rtt_sample(rtt);
-  if (is_reply) edge.last_rtt = rtt;
+  if (is_reply) edge.standing_rtt = std::min(rtt, std::exchange(edge.last_rtt, rtt));
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
   if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
@@ -256,6 +256,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
 }
 
 void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges) {
+  budget_.start_tick(now);
   // A ticket is no proof of a source, so it does not end a debt.
   const bool has_debt = std::ranges::any_of(edges_, &EdgeConnection::has_debt);
   const StripeSet connecting = has_debt ? supply.expected & ~supply.live : StripeSet{};
@@ -318,9 +319,9 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
       !edge.is_awaiting_status)
     return close_if_idle(now, edge);
-  const bool has_new_supply = needs_supply && is_discovery_complete_ &&
-                              count_supply() != edge.reported_supply &&
-                              now - edge.get_request_time() > supply_report_interval;
+  const bool has_new_supply =
+      needs_supply && is_discovery_complete_ && count_supply() != edge.reported_supply &&
+      now - edge.get_request_time() > std::max(supply_report_interval, edge.get_backoff(now));
   if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
       !needs_stall_probe(now, edge, is_home)) {
     return;
@@ -353,6 +354,8 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
       requested_count_ += count_stripes(queued.request.mask);
       return true;
     });
+    // The catch-up after a join or a switch has its own window.
+    if (is_discovery_complete_) budget_.record_request(now);
     send_with_lease(now, edge, std::move(message), track_id);
   }
 }

@@ -5,6 +5,7 @@
 #include "roles/player/chunks/timeline.h"
 #include "roles/player/edges/direct_planner.h"
 #include "roles/player/edges/edge_set.h"
+#include "roles/player/repair/request_budget.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::player {
@@ -94,6 +95,11 @@ class EdgeClient {
   [[nodiscard]] Timeline& get_timeline() const { return timeline_; }
   [[nodiscard]] EdgeSet& get_edges() const { return edges_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
+  [[nodiscard]] const RequestBudget& get_budget() const { return budget_; }
+  // A request that is due by this time must leave in this tick.
+  [[nodiscard]] TimePoint get_request_horizon(TimePoint now) const {
+    return edges_.get_request_horizon(now) + budget_.get_batch_delay(now);
+  }
 
  private:
   // `rtt_estimate` applies if `status` is an announcement.
@@ -124,6 +130,7 @@ class EdgeClient {
   EdgeSet& edges_;
   Timeline& timeline_;
   DirectPlanner planner_;
+  RequestBudget budget_{config_.cluster->settings};
   CatalogStore catalog_;
   TimePoint start_time_ = infinite_future;  // Of the first update.
   std::uint64_t player_id_;

@@ -9,6 +9,7 @@ namespace fogrelay::player {
 
 // On a long path, a handshake is repeated before its answer is due.
 inline constexpr Duration max_hello_interval = 300ms;
+inline constexpr Duration max_update_backoff = 1s;
 inline constexpr Duration max_retry_after = 5s;
 inline constexpr Duration max_rtt_excess = 200ms;  // Of another edge over the nearest one.
 
@@ -28,6 +29,8 @@ struct EdgeConnection : SiteConnection {
   bool is_lease_confirmed = false;
   Duration min_rtt = Duration::max();
   Duration last_rtt{};
+  // The shorter of the last two round trips. Unlike get_rtt, it follows a queue at once.
+  Duration standing_rtt{};
   Duration queue_delay{};
   std::uint32_t free_stripe_count = 0;
 
@@ -76,7 +79,14 @@ struct EdgeConnection : SiteConnection {
     } else if (!has_keys()) {
       timeout = std::min(timeout, max_hello_interval);
     }
+    // A repetition would only lengthen the queue in which the update waits.
+    timeout = std::max(timeout, get_backoff(now));
     return std::min(next_request_time, get_request_time() + timeout);
+  }
+  // The least time between two updates that report no change of the direct stripes.
+  [[nodiscard]] Duration get_backoff(TimePoint now) const {
+    return now - receive_time < max_update_backoff ? std::min(standing_rtt, max_update_backoff)
+                                                   : 0us;
   }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
     return sequence > grant_sequence ? granted_mask : previous_mask;

@@ -18,6 +18,20 @@ SequenceNumber LinkProber::choose_train_sequence(TimePoint now) const {
              : timeline_.get_stream().get_confirmed_sequence();
 }
 
+// A chunk that lacks a few stripes may only be waiting for the request budget. That delay, and the
+// delay of the chunks behind it, says nothing about the line.
+Duration LinkProber::get_delivery_delay(TimePoint now) const {
+  Duration delay = timeline_.get_playback_delay(now);
+  if (client_.get_budget().has_token(now) || link_.get_window_size()) return delay;
+  for (const auto& [sequence, chunk] : timeline_.get_assembler().get_chunks()) {
+    if (!chunk.header &&
+        !is_repair_deferrable(chunk, count_missing_stripes(chunk.stripes.get_count())))
+      break;
+    delay = std::min(delay, now - chunk.known_time);
+  }
+  return delay;
+}
+
 void LinkProber::run_tick(TimePoint now, bool is_lowering) {
   const StreamInfo& stream = timeline_.get_stream();
   const CatalogStream* ladder = find_stream_of_track(client_.get_catalog(), stream.get_track_id());
@@ -31,7 +45,7 @@ void LinkProber::run_tick(TimePoint now, bool is_lowering) {
             .current_rate = rate,
             .chunk_interval = stream.get_chunk_interval(),
             .train_sequence = choose_train_sequence(now),
-            .playback_delay = timeline_.get_playback_delay(now),
+            .playback_delay = get_delivery_delay(now),
             .edge_rtt = edge.get_rtt(),
             .is_edge_ready = edge.is_usable(now) && edge.queue_delay <= max_edge_backlog &&
                              !client_.get_planner().is_refused(now),

@@ -16,6 +16,7 @@ class LinkProber {
   void run_tick(TimePoint now, bool is_lowering);
 
  private:
+  [[nodiscard]] Duration get_delivery_delay(TimePoint now) const;
   [[nodiscard]] SequenceNumber choose_train_sequence(TimePoint now) const;
   [[nodiscard]] std::size_t count_supplied_stripes() const;
 

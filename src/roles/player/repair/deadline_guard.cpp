@@ -47,7 +47,7 @@ StripeMask choose_due_stripes(const StripeSet& received, std::span<const EdgeEvi
 }
 
 void DeadlineGuard::run_tick(TimePoint now) {
-  guard_chunks(now, edges_.get_request_horizon(now), /*counts_grants=*/is_current_);
+  guard_chunks(now, client_.get_request_horizon(now), /*counts_grants=*/is_current_);
 }
 
 void DeadlineGuard::prepare_reconnect(TimePoint now) {

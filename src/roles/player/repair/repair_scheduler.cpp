@@ -1,6 +1,9 @@
 #include "roles/player/repair/repair_scheduler.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "base/map_lookup.h"
 
 namespace fogrelay::player {
 namespace {
@@ -10,6 +13,8 @@ constexpr std::uint32_t max_spare_count = 1;
 constexpr Duration max_refusal_duration = 1s;
 constexpr Duration catch_up_queue_duration = 40ms;  // Of the stream, at the player's downlink.
 constexpr Duration min_retry_margin = 40ms;
+constexpr double max_deferred_age_ratio = 0.5;  // Of the playout deadline.
+constexpr Duration slow_edge_duration = 1s;     // After a timeout.
 
 }  // namespace
 
@@ -20,12 +25,48 @@ void RepairScheduler::run_tick(TimePoint now) {
     if (chunk.is_known() && !chunk.header) schedule_chunk(now, sequence, chunk);
   }
   fog_.send_retransmit_requests(now);
+  if (client_.get_budget().is_batch_open() || !client_.is_discovery_complete()) send_requests(now);
+}
+
+bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& planned) const {
+  const auto& [edge_index, is_catch_up, request] = planned.repair;
+  if (is_catch_up || limits_.window_size ||
+      !is_repair_deferrable(planned.chunk, count_stripes(request.mask))) {
+    return false;
+  }
+  // The answer must arrive before the chunk needs a channel to the second edge.
+  const DeadlineEstimator& deadlines = stream_.get_deadlines();
+  const ChunkTiming timing = planned.chunk.get_timing(request.sequence);
+  return !deadlines.is_request_due(now, timing,
+                                   edges_.get_connect_horizon(now) + planned.timeout) &&
+         deadlines.estimate_slack(now, timing) - client_.get_budget().get_batch_delay(now) >
+             scale_duration(settings_.playout_deadline, 1 - max_deferred_age_ratio);
+}
+
+void RepairScheduler::send_requests(TimePoint now) {
+  if (!client_.get_budget().has_token(now) &&
+      std::ranges::all_of(plan_, std::bind_front(&RepairScheduler::can_defer_request, this, now))) {
+    plan_.clear();
+  }
   // Cancellations come first, so that they do not cancel this tick's requests.
+  RepairBatch batch;
   for (const auto& [edge_index, sequence] : assembler_.get_cancellations()) {
-    batch_.insert(batch_.begin(), {.edge_index = edge_index, .request = {.sequence = sequence}});
+    const EdgeConnection& edge = edges_[edge_index];
+    // An edge without a queue has answered before a cancellation arrives.
+    const bool is_slow =
+        edge.queue_delay > 0us || edge.repair_timeout_time > now - slow_edge_duration;
+    const PendingChunk* chunk = find_value(assembler_.get_chunks(), sequence);
+    const bool is_requested_again =
+        chunk != nullptr && chunk->edge_requests.at(edge_index).mask != 0;
+    if (is_slow && !is_requested_again)
+      batch.push_back({.edge_index = edge_index, .request = {.sequence = sequence}});
   }
   assembler_.get_cancellations().clear();
-  client_.send_repairs(now, stream_.get_track_id(), batch_);
+  for (const auto& [repair, chunk, timeout] : plan_) {
+    chunk.add_request(now, repair.edge_index, repair.request.mask, timeout);
+    batch.push_back(repair);
+  }
+  client_.send_repairs(now, stream_.get_track_id(), batch);
 }
 
 void RepairScheduler::handle_refusal(TimePoint now, std::size_t edge_index,
@@ -52,7 +93,7 @@ void RepairScheduler::schedule_chunk(TimePoint now, SequenceNumber sequence, Pen
     client_.probe_edge(now, edges_.get_current());  // The answer confirms that it has expired.
   } else {
     request_missing(now, sequence, chunk,
-                    deadlines.is_request_due(now, timing, edges_.get_request_horizon(now)));
+                    deadlines.is_request_due(now, timing, client_.get_request_horizon(now)));
   }
 }
 
@@ -100,7 +141,7 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   const std::optional<std::size_t> edge_index = choose_edge(now, chunk.attempt_count, is_urgent);
   if (!edge_index) return;
 
-  request_stripes(now, sequence, chunk, expected, *edge_index, has_low_priority);
+  plan_request(now, sequence, chunk, expected, *edge_index, has_low_priority);
 }
 
 // An edge with a backlog would duplicate them with the egress that could drain it.
@@ -148,9 +189,9 @@ bool RepairScheduler::is_window_full() const {
          data_stripe_count * (stream_.get_min_rtt() * 3 / 2 + catch_up_queue_duration);
 }
 
-void RepairScheduler::request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
-                                      const StripeSet& expected, std::size_t edge_index,
-                                      bool is_catch_up) {
+void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                                   const StripeSet& expected, std::size_t edge_index,
+                                   bool is_catch_up) {
   // The edge's own late direct stripes come first, since it may have queued them already.
   const EdgeConnection& edge = edges_[edge_index];
   auto missing_count = static_cast<std::uint32_t>(data_stripe_count - expected.count());
@@ -171,8 +212,7 @@ void RepairScheduler::request_stripes(TimePoint now, SequenceNumber sequence, Pe
   const Duration timeout =
       queue_wait + std::min(edge.get_retry_timeout() + catch_up_wait,
                             std::max(slack / 4, stream_.get_min_rtt() * 5 / 4 + min_retry_margin));
-  chunk.add_request(now, edge_index, mask, timeout);
-  batch_.push_back({edge_index, is_catch_up, {sequence, mask}});
+  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}}, chunk, timeout});
   outstanding_count_ += missing_count;
 }
 

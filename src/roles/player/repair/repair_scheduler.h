@@ -25,6 +25,12 @@ class RepairScheduler {
   void handle_refusal(TimePoint now, std::size_t edge_index, const RepairRefusal& refusal);
 
  private:
+  struct PlannedRepair {
+    QueuedRepair repair;
+    PendingChunk& chunk;
+    Duration timeout{};
+  };
+
   void schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
   // `is_urgent`: the chunk is due, so only requested and scheduled stripes count as in flight.
   void request_missing(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_urgent);
@@ -38,9 +44,13 @@ class RepairScheduler {
   // Returns false if there is none.
   bool add_scheduled_stripes(TimePoint now, ChunkRepair& repair) const;
   void remove_timed_out(TimePoint now, PendingChunk& chunk);
-  // Asks for the stripes that `expected` lacks.
-  void request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
-                       const StripeSet& expected, std::size_t edge_index, bool is_catch_up);
+  // Plans a request for the stripes that `expected` lacks.
+  void plan_request(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                    const StripeSet& expected, std::size_t edge_index, bool is_catch_up);
+  // True if the request can wait for a token of the budget without risk to its chunk.
+  [[nodiscard]] bool can_defer_request(TimePoint now, const PlannedRepair& planned) const;
+  // Sends all planned requests or none, so that they share their datagrams.
+  void send_requests(TimePoint now);
   [[nodiscard]] std::uint32_t count_outstanding_stripes(TimePoint now) const;
   // True if further catch-up must wait for the answers to earlier requests.
   [[nodiscard]] bool is_window_full() const;
@@ -58,7 +68,7 @@ class RepairScheduler {
   // Only the current subscription has fog stripes and direct stripes.
   bool has_sources_ = stream_.get_track_id() == client_.get_track_id();
   EdgeSet& edges_ = client_.get_edges();
-  RepairBatch batch_;
+  std::vector<PlannedRepair> plan_;
   RepairLimits limits_;
   std::uint32_t outstanding_count_ = 0;  // Stripes that edges have yet to send.
 };

@@ -1,0 +1,35 @@
+#include "roles/player/repair/request_budget.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr std::int64_t max_token_count = 2;
+// The interval between batches grows from zero to its maximum between these two debts, in tokens.
+constexpr std::int64_t min_backoff_debt = 1;
+constexpr std::int64_t max_debt = 4;
+constexpr double max_backoff_ratio = 0.1;  // Of the playout deadline.
+
+}  // namespace
+
+void RequestBudget::start_tick(TimePoint now) {
+  is_batch_open_ = now >= next_batch_time_;
+  const Duration interval = settings_.repair_interval;
+  const TimePoint backoff_time = now + (max_token_count + min_backoff_debt) * interval;
+  if (!is_batch_open_ || full_time_ <= backoff_time) return;
+  const double debt_ratio =
+      to_seconds(full_time_ - backoff_time) / to_seconds((max_debt - min_backoff_debt) * interval);
+  next_batch_time_ =
+      now + scale_duration(settings_.playout_deadline, max_backoff_ratio * debt_ratio);
+}
+
+void RequestBudget::record_request(TimePoint now) {
+  const Duration interval = settings_.repair_interval;
+  full_time_ =
+      std::min(std::max(full_time_, now) + interval, now + (max_token_count + max_debt) * interval);
+}
+
+bool RequestBudget::has_token(TimePoint now) const {
+  return full_time_ <= now + (max_token_count - 1) * settings_.repair_interval;
+}
+
+}  // namespace fogrelay::player

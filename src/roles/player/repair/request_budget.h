@@ -1,0 +1,46 @@
+// Limits how many datagrams with repair requests a player sends to all edges together. See
+// journal/request-budget.md.
+#pragma once
+
+#include "base/settings.h"
+#include "roles/player/chunks/pending_chunk.h"
+
+namespace fogrelay::player {
+
+// True if a request for `stripe_count` stripes of `chunk` may wait for a token while it has time.
+// A larger loss, a timeout or a refusal indicates a fault, whose repair may need all that time.
+[[nodiscard]] inline bool is_repair_deferrable(const PendingChunk& chunk,
+                                               std::uint32_t stripe_count) {
+  return stripe_count <= small_repair_count && chunk.attempt_count == 0 && !chunk.was_refused;
+}
+
+// An edge's CPU time depends on the number of datagrams, and hardly on the chunks that each names.
+// Within the budget, a request leaves at once. Beyond it, a request that has time waits for a token
+// or for an update. The others overdraw the budget, and leave in batches whose interval grows with
+// the debt, so late answers make the player send less often. No request is omitted.
+class RequestBudget {
+ public:
+  // `settings` must outlive *this.
+  explicit RequestBudget(const Settings& settings) : settings_(settings) {}
+
+  // Call at the start of each tick.
+  void start_tick(TimePoint now);
+  // Call for each datagram.
+  void record_request(TimePoint now);
+
+  [[nodiscard]] bool has_token(TimePoint now) const;
+  // True if requests that cannot wait for a token may leave in this tick.
+  [[nodiscard]] bool is_batch_open() const { return is_batch_open_; }
+  // The time until the next batch. A request that becomes due within it belongs to this batch.
+  [[nodiscard]] Duration get_batch_delay(TimePoint now) const {
+    return std::max(now, next_batch_time_) - now;
+  }
+
+ private:
+  const Settings& settings_;
+  TimePoint full_time_ = infinite_past;  // When all spent tokens will have been refilled.
+  TimePoint next_batch_time_ = infinite_past;
+  bool is_batch_open_ = true;
+};
+
+}  // namespace fogrelay::player

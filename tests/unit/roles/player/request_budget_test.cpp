@@ -1,0 +1,107 @@
+#include "roles/player/repair/request_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "small_cluster.h"
+#include "wire/stripe_packet.h"
+
+namespace fogrelay::player {
+namespace {
+
+// Sends a datagram in every open tick for `duration`, and returns their count.
+int send_in_each_batch(RequestBudget& budget, TimePoint& now, Duration duration) {
+  int datagram_count = 0;
+  for (const TimePoint end_time = now + duration; now < end_time; now += 10ms) {
+    budget.start_tick(now);
+    if (!budget.is_batch_open()) continue;
+    budget.record_request(now);
+    ++datagram_count;
+  }
+  return datagram_count;
+}
+
+TEST(RequestBudgetTest, AllowsABurstOfTwoAndThenOneRequestPerInterval) {
+  const Settings settings;
+  RequestBudget budget{settings};
+  const TimePoint now{10s};
+  budget.record_request(now);
+  EXPECT_TRUE(budget.has_token(now));
+  budget.record_request(now);
+  EXPECT_FALSE(budget.has_token(now + settings.repair_interval - 1us));
+  EXPECT_TRUE(budget.has_token(now + settings.repair_interval));
+}
+
+TEST(RequestBudgetTest, BacksOffToATenthOfTheDeadlineAndRecovers) {
+  const Settings settings;
+  RequestBudget budget{settings};
+  TimePoint now{10s};
+  (void)send_in_each_batch(budget, now, 2s);
+  EXPECT_NEAR(send_in_each_batch(budget, now, 10s), 52, 2);
+  EXPECT_LE(budget.get_batch_delay(now), settings.playout_deadline / 10);
+  now += 5 * settings.repair_interval;
+  budget.start_tick(now);
+  EXPECT_TRUE(budget.has_token(now));
+  EXPECT_EQ(budget.get_batch_delay(now), 0us);
+}
+
+TEST(RequestBudgetTest, ZeroIntervalLimitsNothing) {
+  const Settings settings{.repair_interval = 0us};
+  RequestBudget budget{settings};
+  TimePoint now{10s};
+  EXPECT_EQ(send_in_each_batch(budget, now, 1s), 100);
+  EXPECT_TRUE(budget.has_token(now));
+}
+
+// An edge-only player, whose every loss needs a request to an edge.
+struct BatchedRepairTest : testing::Test {
+  TestNode& add_playing_player(const Settings& settings) {
+    TestNode& player = cluster.emplace(settings, 100, 0, 2).add_player(/*is_edge_only=*/true);
+    cluster->run_for(6s);
+    player.observe_message = [this](const ControlMessage& message) {
+      request_count += std::holds_alternative<RepairRequest>(message) ? 1 : 0;
+    };
+    return player;
+  }
+  static bool drop_stripe_of_every_third_chunk(const Address& /*source*/, Bytes& datagram) {
+    const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+    return !packet || packet->header.is_repair || packet->header.stripe_index != 0 ||
+           packet->header.sequence.value % 3 != 0;
+  }
+
+  std::optional<SmallCluster> cluster;
+  int request_count = 0;
+};
+
+TEST_F(BatchedRepairTest, LossesOfSeveralChunksShareADatagramWithoutASkip) {
+  TestNode& player = add_playing_player({});
+  player.filter_datagram = drop_stripe_of_every_third_chunk;
+  cluster->run_for(20s);
+  EXPECT_LE(request_count, 25);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_LT(player.max_delay, 1200ms);
+}
+
+TEST_F(BatchedRepairTest, ZeroIntervalRequestsEachLossAtOnce) {
+  TestNode& player = add_playing_player({.repair_interval = 0us});
+  player.max_delay = {};
+  player.filter_datagram = drop_stripe_of_every_third_chunk;
+  cluster->run_for(20s);
+  EXPECT_GT(request_count, 100);
+  EXPECT_LT(player.max_delay, 400ms);
+}
+
+TEST_F(BatchedRepairTest, PlayerWhoseRepairsNeverArriveBacksOff) {
+  TestNode& player = add_playing_player({});
+  player.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+    return !packet || (!packet->header.is_repair && packet->header.stripe_index != 0);
+  };
+  cluster->run_for(4s);
+  request_count = 0;
+  cluster->run_for(4s);
+  EXPECT_GT(player.skipped_count, 0);
+  EXPECT_LE(request_count, 4 * 25);
+}
+
+}  // namespace
+}  // namespace fogrelay::player
