@@ -354,8 +354,8 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
       requested_count_ += count_stripes(queued.request.mask);
       return true;
     });
-    // The catch-up after a join or a switch has its own window.
-    if (is_discovery_complete_) budget_.record_request(now);
+    // A window already limits the requests on a narrow line, and those after a join or a switch.
+    if (is_discovery_complete_ && !is_downlink_narrow()) budget_.record_request(now);
     send_with_lease(now, edge, std::move(message), track_id);
   }
 }

@@ -25,7 +25,9 @@ void RepairScheduler::run_tick(TimePoint now) {
     if (chunk.is_known() && !chunk.header) schedule_chunk(now, sequence, chunk);
   }
   fog_.send_retransmit_requests(now);
-  if (client_.get_budget().is_batch_open() || !client_.is_discovery_complete()) send_requests(now);
+  if (client_.get_budget().is_batch_open() || !client_.is_discovery_complete() ||
+      limits_.window_size)
+    send_requests(now);
 }
 
 bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& planned) const {
