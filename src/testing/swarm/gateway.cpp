@@ -47,7 +47,9 @@ void run_gateway(const HostState& host) {
   const Duration gateway_step =
       std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
-  for (TimePoint now = clock.get_time(); now < host.plan.get_end_time(); now = clock.get_time()) {
+  const Duration real_step = clock.estimate_real_duration(gateway_step);
+  while (clock.get_time() < host.plan.get_end_time()) {
+    const TimePoint step_end_time = posix::get_monotonic_time() + real_step;
     while (const std::size_t size = socket.receive_bundle(buffer)) {
       ByteView bundle{buffer.data(), size};
       while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, {})) {
@@ -56,10 +58,10 @@ void run_gateway(const HostState& host) {
             routes[shard_indices[packet->envelope.destination]],
             {packet->body - tunnel_header_size, tunnel_header_size + packet->body_size}, {});
       }
-      if (clock.get_time() > now + gateway_step) break;
+      if (posix::get_monotonic_time() > step_end_time) break;
     }
     socket.flush_bundles();
-    clock.sleep_until(now + gateway_step);
+    std::this_thread::sleep_for(step_end_time - posix::get_monotonic_time());
   }
 }
 

@@ -21,6 +21,7 @@ HostState::HostState(const harness::RunPlan& run_plan, const Deployment& run_dep
       deployment(run_deployment),
       work_directory(std::move(directory)),
       bound_ports(deployment.get_shard_count()),
+      shard_times(deployment.get_shard_count()),
       progress(deployment.get_shard_count()) {}
 
 RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const {
@@ -30,7 +31,7 @@ RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t por
 
 RunClock HostState::wait_for_launch() const {
   while (launch_time_us[0] == 0) std::this_thread::sleep_for(5ms);
-  return {TimePoint{Duration{launch_time_us[0].load()}}, plan.options.time_dilation};
+  return {TimePoint{Duration{launch_time_us[0].load()}}, plan.options.time_dilation, paced_time[0]};
 }
 
 std::vector<Address> HostState::get_shard_addresses() const {
@@ -44,6 +45,10 @@ std::vector<Address> HostState::get_shard_addresses() const {
 }
 
 void HostState::write_result(harness::ShardIndex shard, harness::ShardResult result) const {
+  shard_times[shard] = plan.get_end_time();
+  if (shard == 0)
+    result.counters["real_duration_s"] = to_seconds(posix::get_monotonic_time().time_since_epoch() -
+                                                    Duration{launch_time_us[0].load()});
   const bool is_server = deployment.is_server_shard(shard);
   timespec cpu_time{};
   clock_gettime(is_server ? CLOCK_PROCESS_CPUTIME_ID : CLOCK_THREAD_CPUTIME_ID, &cpu_time);

@@ -1,6 +1,7 @@
-// Converts between the machine's clock and the harness's, which `--time-dilation` slows down.
+// The harness's time in one process of a sockets run. See journal/time-dilation.md.
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "drivers/posix/clock.h"
@@ -10,26 +11,32 @@ namespace fogrelay::swarm {
 class RunClock {
  public:
   RunClock() = default;
-  // From `launch_time` on, the harness's time advances by 1 s in `dilation` real seconds.
-  RunClock(TimePoint launch_time, double dilation)
-      : launch_time_(launch_time), dilation_(dilation) {}
+  // With a `dilation` of 1, it is the real time since `launch_time`. Otherwise it is `paced_time`,
+  // which run_pacer advances, and which must outlive *this.
+  RunClock(TimePoint launch_time, double dilation, const std::atomic<TimePoint>& paced_time)
+      : launch_time_(launch_time),
+        dilation_(dilation),
+        paced_time_(dilation == 1 ? nullptr : &paced_time) {}
 
-  [[nodiscard]] TimePoint to_harness_time(TimePoint real_time) const {
-    return TimePoint{scale_duration(real_time - launch_time_, 1 / dilation_)};
+  [[nodiscard]] bool is_paced() const { return paced_time_ != nullptr; }
+  [[nodiscard]] TimePoint get_time(TimePoint real_time = posix::get_monotonic_time()) const {
+    return is_paced() ? paced_time_->load() : TimePoint{real_time - launch_time_};
   }
-  // The harness's time has reached `time` at the result, whatever the rounding.
-  [[nodiscard]] TimePoint to_real_time(TimePoint time) const {
-    if (dilation_ == 1) return launch_time_ + time.time_since_epoch();
-    return launch_time_ + scale_duration(time.time_since_epoch() + 1us, dilation_) + 1us;
+  // The real time until the clock has advanced by `duration`, unless a shard holds it back.
+  [[nodiscard]] Duration estimate_real_duration(Duration duration) const {
+    constexpr Duration min_poll_interval = 200us;
+    if (!is_paced() || duration <= 0us) return duration;
+    return scale_duration(std::max(duration, min_poll_interval), dilation_);
   }
-  [[nodiscard]] TimePoint get_time() const { return to_harness_time(posix::get_monotonic_time()); }
   void sleep_until(TimePoint time) const {
-    std::this_thread::sleep_for(to_real_time(time) - posix::get_monotonic_time());
+    for (TimePoint now = get_time(); now < time; now = get_time())
+      std::this_thread::sleep_for(estimate_real_duration(time - now));
   }
 
  private:
   TimePoint launch_time_;
   double dilation_ = 1;
+  const std::atomic<TimePoint>* paced_time_ = nullptr;
 };
 
 }  // namespace fogrelay::swarm

@@ -64,6 +64,8 @@ class ServerProcess final : public Node {
   void run_to_end() {
     clock_ = host_.wait_for_launch(index_, loop_.get_local_address().port);
     cpu_time_ = get_thread_cpu_time();
+    real_time_ = posix::get_monotonic_time();
+    clock_time_ = clock_.get_time(real_time_);
     tunnel_.set_addresses(host_.get_shard_addresses());
     loop_.run_node(*this);
     host_.write_result(index_, shard_.finish_run());
@@ -76,7 +78,13 @@ class ServerProcess final : public Node {
   }
 
   void handle_timeout(TimePoint now) override {
-    const TimePoint time = std::min(clock_.to_harness_time(now), host_.plan.get_end_time() - 1us);
+    real_time_ = now;
+    clock_time_ = clock_.get_time(now);
+    if (clock_.is_paced() && clock_time_ < get_step_time()) return;
+    // A paced clock waits for a process that the machine has delayed, which therefore omits no
+    // step.
+    const TimePoint time = std::min(clock_.is_paced() ? get_step_time() : clock_time_,
+                                    host_.plan.get_end_time() - 1us);
     // An overloaded role takes its backlog in slices, with its timeouts in between, as it would
     // from a socket. Otherwise its pacer would stop for as long as the backlog takes.
     const TimePoint end =
@@ -85,12 +93,13 @@ class ServerProcess final : public Node {
     backlog_ = time - end;
     if (backlog_ > 0us) shard_.wake_nodes(time);
     if (shard_.get_time() == host_.plan.get_end_time()) loop_.request_stop();
-    if (charges_cpu_time_) charge_cpu_time(time);
+    idle_time_ =
+        std::min(time + (charges_cpu_time_ ? take_cpu_time() : 0us), host_.plan.get_end_time());
+    host_.shard_times[index_] = idle_time_;
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return clock_.to_real_time(
-        std::max({shard_.get_time() + server_step, shard_.get_next_event_time(), idle_time_}));
+    return real_time_ + clock_.estimate_real_duration(get_step_time() - clock_time_);
   }
   // Datagrams are only queued until the next step, so they need not wake the process before it.
   [[nodiscard]] bool can_defer_input() const override {
@@ -101,12 +110,18 @@ class ServerProcess final : public Node {
   void collect_metrics(MetricSink& /*sink*/) const override {}
 
  private:
-  // The process does nothing more until the harness's clock has advanced by the CPU time that its
-  // thread has taken, so it is as fast as without dilation.
-  void charge_cpu_time(TimePoint start_time) {
+  [[nodiscard]] TimePoint get_step_time() const {
+    const TimePoint time = std::max(shard_.get_time() + server_step, shard_.get_next_event_time());
+    if (!clock_.is_paced()) return time;
+    // The clock waits for an idle server too.
+    return std::clamp(time, std::min(idle_time_ + 1us, host_.plan.get_end_time()),
+                      std::min(idle_time_ + max_slice, host_.plan.get_end_time()));
+  }
+
+  // Returns the thread's CPU time since the last call.
+  Duration take_cpu_time() {
     const Duration previous_cpu_time = std::exchange(cpu_time_, get_thread_cpu_time());
-    idle_time_ = std::min(std::max(idle_time_, start_time) + (cpu_time_ - previous_cpu_time),
-                          host_.plan.get_end_time());
+    return cpu_time_ - previous_cpu_time;
   }
 
   harness::OriginHarness::Backends create_origin_backends() {
@@ -129,7 +144,10 @@ class ServerProcess final : public Node {
   bool charges_cpu_time_ = host_.plan.options.time_dilation > 1 &&
                            host_.plan.world.get_core_count(index_) == 0;
   Duration cpu_time_{};
+  // The last step's time plus its CPU time, so that dilation does not make the server faster.
   TimePoint idle_time_;
+  TimePoint real_time_;  // These two are one reading of both clocks.
+  TimePoint clock_time_;
   Duration backlog_{};  // The age of the oldest packet that is due and not yet handled.
   posix::EventLoop loop_;
   EventLoopTunnel tunnel_;

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "drivers/posix/clock.h"
 #include "testing/swarm/gateway.h"
 #include "testing/swarm/launch_clock.h"
+#include "testing/swarm/pacer.h"
 #include "testing/swarm/real_origin_backend.h"
 #include "testing/swarm/server_process.h"
 #include "testing/swarm/swarm.h"
@@ -115,15 +117,26 @@ void run_on_sockets(
   host.launch_time_us[0] = launch_time.time_since_epoch().count();
 
   const RunClock clock = host.wait_for_launch();
+  std::packaged_task<void(const std::stop_token&)> pacer_task{
+      std::bind_front(run_pacer, std::cref(host))};
+  std::future<void> pacer_result = pacer_task.get_future();
+  const std::jthread pacer =
+      clock.is_paced() ? std::jthread{std::move(pacer_task)} : std::jthread{};
+  TimePoint exit_deadline = infinite_future;
   TimePoint progress_time = plan.to_harness_time(0s);
   while (!poll_children()) {
     std::this_thread::sleep_for(poll_interval);
     const TimePoint now = clock.get_time();
-    if (now >= progress_time + poll_interval && progress_time <= plan.get_end_time()) {
+    if (now >= std::min(progress_time + poll_interval, plan.get_end_time()) &&
+        progress_time <= plan.get_end_time()) {
       harness::print_progress(plan, progress_time, host.progress);
       progress_time += 1s;
     }
-    if (now > plan.get_end_time() + exit_timeout) {
+    if (pacer_result.valid() && pacer_result.wait_for(0s) == std::future_status::ready)
+      pacer_result.get();
+    if (now >= plan.get_end_time())
+      exit_deadline = std::min(exit_deadline, posix::get_monotonic_time() + exit_timeout);
+    if (posix::get_monotonic_time() > exit_deadline) {
       throw std::runtime_error(fmt::format("a process still ran {:g} s after the end of the run",
                                            to_seconds(exit_timeout)));
     }

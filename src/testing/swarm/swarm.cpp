@@ -115,6 +115,7 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
     tunnel.get_socket().flush_bundles();
     // Every packet of the step counts with the lateness of the earliest possible one.
     const Duration lateness = clock.get_time() - start;
+    host.shard_times[index] = end;
     shard.get_recorder().record_lateness(lateness, packet_count + 1);
     worst_lateness = std::max(worst_lateness, lateness);
     if (start.time_since_epoch() / 1s != end.time_since_epoch() / 1s) {
