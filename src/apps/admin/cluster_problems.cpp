@@ -142,7 +142,21 @@ class ProblemFinder {
                                     : "The state of the input is unknown.",
                          {},
                          is_stopped ? sum_metric("edge_players_admitted") : Figure{},
-                         is_stopped ? "The stream has stopped" : ""});
+                         is_stopped ? "The stream has stopped" : "",
+                         is_stopped ? find_stall_duration_s() : 0});
+  }
+
+  // The shortest at any edge, or 0 if no viewer is stalled.
+  [[nodiscard]] double find_stall_duration_s() const {
+    Figure shortest_s;
+    for (const ServerReply& reply : replies_) {
+      if (!reply.status) continue;
+      for (const ViewerGroupStatus& group : reply.status->viewer_groups) {
+        const double duration_s = get_metric_value(group.metrics, "edge_viewer_stall_seconds");
+        if (duration_s > 0) shortest_s = std::min(shortest_s.value_or(duration_s), duration_s);
+      }
+    }
+    return shortest_s.value_or(0);
   }
 
   // True if no track of the stream has video at the active origin.

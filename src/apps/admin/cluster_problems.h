@@ -16,6 +16,7 @@ struct Problem {
   std::set<std::uint32_t> site_ids;  // Complete, even if `title` abbreviates the list.
   Figure viewer_count;               // That it affects.
   std::string general_title;         // Without servers and counts. Empty if `title` has none.
+  double elapsed_s = 0;              // How long it has lasted, if the servers know that.
 
   // Equal for the same problem in successive polls.
   [[nodiscard]] const std::string& get_kind() const {

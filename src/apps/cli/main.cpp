@@ -35,6 +35,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_control_command(app, exit_code);
   add_drain_command(app, exit_code);
   add_sessions_command(app, exit_code);
+  add_report_command(app, exit_code);
   add_audit_command(app, exit_code);
   add_dashboard_command(app, exit_code);
   add_fetch_command(app, exit_code);

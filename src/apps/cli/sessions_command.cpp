@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/operator_options.h"
+#include "apps/cli/time_option.h"
 #include "apps/sessions/session_store.h"
 #include "base/printable_text.h"
 #include "drivers/posix/clock.h"
@@ -33,29 +34,6 @@ struct Row {
   std::string player;
   std::string text;
 };
-
-// A time without a date is the latest such time that has passed.
-std::time_t parse_time(std::string text, std::time_t now) {
-  const std::string original_text = make_printable(text);
-  const bool is_utc = text.ends_with('Z');
-  if (is_utc) text.erase(std::min(text.size() - 1, text.find('.')));
-  std::ranges::replace(text, 'T', ' ');
-  for (const std::string format : {"%F %T", "%F %R", "%T", "%R"}) {
-    std::tm fields = is_utc ? fmt::gmtime(now) : fmt::localtime(now);
-    fields.tm_sec = 0;
-    const char* end = strptime(text.c_str(), format.c_str(), &fields);
-    if (end == nullptr || *end != 0) continue;
-    const auto convert_fields = [&] {
-      fields.tm_isdst = -1;
-      return is_utc ? timegm(&fields) : std::mktime(&fields);
-    };
-    if (!format.starts_with("%F") && convert_fields() > now) --fields.tm_mday;
-    return convert_fields();
-  }
-  throw std::invalid_argument(fmt::format(
-      R"(time "{}" is invalid: expected "20:14" or "2027-01-08 20:14", with "Z" after it for UTC)",
-      original_text));
-}
 
 std::string format_interval(std::time_t start_time, std::time_t end_time) {
   return fmt::format("{:%T}-{:%T}", fmt::localtime(start_time), fmt::localtime(end_time));

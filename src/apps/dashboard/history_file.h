@@ -7,6 +7,9 @@
 
 namespace fogrelay::dashboard {
 
+[[nodiscard]] std::filesystem::path get_history_path(const std::filesystem::path& state_directory);
+// Throws std::runtime_error, naming the file, if it is unreadable or invalid.
+[[nodiscard]] MatchHistory read_history_file(const std::filesystem::path& path);
 // Returns an empty history if there is no file. An invalid file is renamed, with a logged warning.
 [[nodiscard]] MatchHistory read_history(const std::filesystem::path& state_directory);
 // Creates `state_directory` if necessary. Throws std::system_error.

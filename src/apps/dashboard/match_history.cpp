@@ -90,11 +90,16 @@ bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
   const bool continues =
       latest != incidents_.rend() && time_s >= latest->last_time_s &&
       (latest->last_time_s == poll_time_s_ || time_s - latest->last_time_s <= max_incident_pause_s);
+  const double earliest_time_s =
+      latest == incidents_.rend()
+          ? time_s - retention_s
+          : std::min(latest->end_time_s.value_or(latest->last_time_s), time_s);
   Incident& incident =
-      continues
-          ? *latest
-          : incidents_.emplace_back(Incident{
-                .kind = problem.get_kind(), .first_title = problem.title, .start_time_s = time_s});
+      continues ? *latest
+                : incidents_.emplace_back(Incident{
+                      .kind = problem.get_kind(),
+                      .first_title = problem.title,
+                      .start_time_s = std::max(time_s - problem.elapsed_s, earliest_time_s)});
   const bool has_resumed = std::exchange(incident.end_time_s, std::nullopt).has_value();
   incident.last_time_s = time_s;
   incident.is_critical |= problem.severity == admin::ProblemSeverity::critical;
@@ -114,6 +119,16 @@ void MatchHistory::remove_old_entries(double time_s) {
       return std::pair{incident.last_time_s == time_s, incident.is_critical};
     }));
   }
+}
+
+double MatchHistory::measure_coverage(double start_time_s, double end_time_s) const {
+  const double first_index = std::floor(start_time_s / sample_interval_s);
+  const double end_index = std::max(std::floor(end_time_s / sample_interval_s), first_index + 1);
+  const auto count = std::ranges::count_if(samples_, [&](const json& sample) {
+    const double index = sample["time_s"].get<double>() / sample_interval_s;
+    return index >= first_index && index < end_index;
+  });
+  return static_cast<double>(count) / (end_index - first_index);
 }
 
 json MatchHistory::create_document() const {

@@ -40,6 +40,8 @@ class MatchHistory {
   // web/operations/api.js describes it.
   [[nodiscard]] nlohmann::json create_document() const;
   [[nodiscard]] const std::vector<Incident>& get_incidents() const { return incidents_; }
+  // The share of the period's whole sampling intervals in which a dashboard has polled.
+  [[nodiscard]] double measure_coverage(double start_time_s, double end_time_s) const;
 
  private:
   bool add_sample(double time_s, const nlohmann::json& sample);
@@ -47,7 +49,7 @@ class MatchHistory {
   void remove_old_entries(double time_s);
 
   std::deque<nlohmann::json> samples_;  // Each has the worst values of its interval.
-  std::vector<Incident> incidents_;     // By start time.
+  std::vector<Incident> incidents_;     // In the order of their first polls.
   std::optional<double> poll_time_s_;   // Of the previous poll of this process.
 };
 

@@ -25,7 +25,7 @@ std::string make_file_key(const std::string& day, const std::string& match) {
 }  // namespace
 
 std::string name_match(const Controls& controls, const std::string& stream_name) {
-  if (stream_name == rehearsal_match_name) return stream_name;
+  if (stream_name == rehearsal_match_name) return "rehearsal";
   const Duration* time = find_value(controls.match_start_times, stream_name);
   if (time == nullptr) return {};
   return fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{*time / 1s}));

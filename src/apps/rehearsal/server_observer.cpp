@@ -34,8 +34,13 @@ void ServerObserver::add_replies(Duration time, const std::vector<admin::ServerR
       add_edge_status(time, *reply.status, edges_[reply.endpoint.name.id]);
   }
   std::ignore = cluster_history_.add_replies(TimePoint{time}, replies);
-  match_history_.add_poll(to_seconds(time), nlohmann::json::object(),
-                          cluster_history_.get_problems());
+  std::vector<admin::Problem> problems = cluster_history_.get_problems();
+  // The dashboard's problem names only the site.
+  for (const admin::ServerReply& reply : replies) {
+    if (!reply.status)
+      problems.push_back({.title = format_server_name(reply.endpoint.name) + " does not answer"});
+  }
+  match_history_.add_poll(to_seconds(time), nlohmann::json::object(), problems);
 }
 
 void ServerObserver::add_edge_status(Duration time, const admin::ServerStatus& status,

@@ -84,7 +84,7 @@ void FleetRecords::prepare_read(const std::string& period, posix::EventLoop& loo
 }
 
 void FleetRecords::extend_target(admin::AdminTarget& target) {
-  target.documents = documents_;
+  target.documents.insert(documents_.begin(), documents_.end());
   target.apply_controls = [this, apply_others = target.apply_controls](const Controls& controls) {
     apply_others(controls);
     collect_deliveries_();
@@ -120,7 +120,7 @@ void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventL
   if (ledger.get_receipt_count() == stored_receipt_count_) return;
   stored_receipt_count_ = ledger.get_receipt_count();
   std::map<std::uint32_t, std::string> names{match_names_.begin(), match_names_.end()};
-  names[rehearsal_match_tag] = rehearsal_match_name;
+  names[rehearsal_match_tag] = fleet::name_match({}, std::string{rehearsal_match_name});
   std::map<std::string, fleet::DeliveryTotals> totals;
   for (const scheduler::NodeDelivery& delivery : ledger.take_deliveries())
     totals[names[delivery.match_tag]][{delivery.node_id, delivery.isp_name}] += delivery.byte_count;

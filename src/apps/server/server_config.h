@@ -43,6 +43,7 @@ struct EdgeFile {
   ServerHostOptions host;
   std::shared_ptr<LoginKeys> login_keys;
   sessions::StoreLimits session_limits;
+  std::optional<prefix_file::PrefixFile> prefixes;  // For the viewers' ISPs in the match report.
 };
 
 struct SchedulerFile {

@@ -7,6 +7,7 @@ namespace {
 
 // A player renews every 2 s at the latest, and asks again every 3 s while it waits.
 constexpr Duration silence_timeout = 4s;
+constexpr Duration stall_threshold = 2s;
 // A modified player can report anything, so each counts for no more than a stream can have.
 constexpr double max_chunk_rate = 100;
 constexpr double max_chunk_count = 1000;  // At once.
@@ -40,8 +41,9 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
     return;
   }
   const ClientKind client = get_client_kind(sample);
-  if (player.group == nullptr || (client != player.client && !update.is_leaving)) {
+  if (!player.has_stream_name || (client != player.client && !update.is_leaving)) {
     player.client = client;
+    player.has_stream_name = !sample.stream_name.empty();
     player.group = &find_group(sample, client);
   }
   player.sample_time = now;
@@ -61,6 +63,7 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
     ++player.group->totals.start_count;
     player.group->totals.waits.add_duration(now - update.session_age - player.request_time);
   }
+  player.group->chunk_time = std::max(player.group->chunk_time, now - status.latest_age);
   player.rate_kbps = static_cast<std::uint32_t>(sample.mean_rate.bits_per_second / 1000);
   player.fog_stripe_count = std::min(update.fog_stripe_count, max_stripes_per_player);
   player.direct_stripe_count =
@@ -70,17 +73,20 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
       is_refused && player.fog_stripe_count + player.direct_stripe_count < data_stripe_count
           ? State::starved
           : State::playing;
+  if (status.latest_age >= stall_threshold) player.state = State::stalled;
 }
 
 void ViewerMeter::advance_time(TimePoint now) {
   for (auto& [group, figures] : groups_)
-    figures.playing_count = figures.starved_count = figures.waiting_count = 0;
+    figures.playing_count = figures.starved_count = figures.stalled_count = figures.waiting_count =
+        0;
   boost::unordered::erase_if(players_, [&](auto& entry) {
     Player& player = entry.second;
     add_time(now, player);
     if (now - player.sample_time > silence_timeout) player.state = State::uncounted;
     player.group->playing_count += player.state == State::playing ? 1 : 0;
     player.group->starved_count += player.state == State::starved ? 1 : 0;
+    player.group->stalled_count += player.state == State::stalled ? 1 : 0;
     player.group->waiting_count += player.state == State::waiting ? 1 : 0;
     // A player that returns within the grace period is not a further viewer with a skip.
     return now - player.sample_time > 5 * silence_timeout;
@@ -125,6 +131,8 @@ void ViewerMeter::add_time(TimePoint now, Player& player) {
     totals.cdn_ms += player.has_overflow_url ? duration_ms : 0;
   } else if (player.state == State::starved) {
     totals.starved_ms += duration_ms;
+  } else if (player.state == State::stalled) {
+    totals.stalled_ms += duration_ms;
   } else {
     const int stripe_count = std::max(player.fog_stripe_count + player.direct_stripe_count, 1);
     totals.playing_ms += duration_ms;

@@ -12,10 +12,12 @@ namespace fogrelay::sessions {
 
 struct GroupFigures {
   ViewerTotals totals;  // Since the edge's start.
-  // These three are as of the last ViewerMeter::advance_time.
+  // These four are as of the last ViewerMeter::advance_time.
   std::uint32_t playing_count = 0;
   std::uint32_t starved_count = 0;
+  std::uint32_t stalled_count = 0;
   std::uint32_t waiting_count = 0;
+  TimePoint chunk_time = infinite_past;  // When the newest chunk named to it reached the origin.
 };
 
 // Single-threaded. `now` must not decrease.
@@ -34,7 +36,7 @@ class ViewerMeter {
   [[nodiscard]] const std::map<ViewerGroup, GroupFigures>& get_groups() const { return groups_; }
 
  private:
-  enum class State : std::uint8_t { uncounted, waiting, playing, starved };
+  enum class State : std::uint8_t { uncounted, waiting, playing, starved, stalled };
   struct Player {
     GroupFigures* group = nullptr;
     TimePoint request_time;  // Of its first request for admission, at any edge.
@@ -46,6 +48,7 @@ class ViewerMeter {
     std::uint8_t direct_stripe_count = 0;
     State state = State::uncounted;
     ClientKind client{};
+    bool has_stream_name = false;  // A player may wait before the catalog has named its stream.
     bool has_started = false;
     bool has_skipped = false;
     bool has_overflow_url = false;

@@ -6,10 +6,11 @@
 namespace fogrelay::sessions {
 namespace {
 
-constexpr std::array<std::pair<const char*, std::int64_t ViewerTotals::*>, 10> counters{
+constexpr std::array<std::pair<const char*, std::int64_t ViewerTotals::*>, 11> counters{
     {{"playing_ms", &ViewerTotals::playing_ms},
      {"fog_ms", &ViewerTotals::fog_ms},
      {"starved_ms", &ViewerTotals::starved_ms},
+     {"stalled_ms", &ViewerTotals::stalled_ms},
      {"waiting_ms", &ViewerTotals::waiting_ms},
      {"cdn_ms", &ViewerTotals::cdn_ms},
      {"bits", &ViewerTotals::bit_count},

@@ -40,6 +40,7 @@ struct ViewerTotals {
   std::int64_t playing_ms = 0;
   std::int64_t fog_ms = 0;  // The part of playing_ms in proportion to the stripes from fog nodes.
   std::int64_t starved_ms = 0;
+  std::int64_t stalled_ms = 0;  // The edge had no new chunk.
   std::int64_t waiting_ms = 0;
   std::int64_t cdn_ms = 0;     // The part of waiting_ms with an overflow URL.
   std::int64_t bit_count = 0;  // playing_ms times the mean rate of the rendition.

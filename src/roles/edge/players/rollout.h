@@ -26,21 +26,24 @@ class Rollout {
   // a drain, and none is admitted until rehearsal_pause after that.
   void set_real_viewer_waiting(TimePoint now, bool is_waiting) {
     const Duration elapsed_time = now - std::exchange(check_time_, now);
-    if (is_waiting) {
+    is_real_viewer_waiting_ = is_waiting;
+    if (is_waiting && now - rehearsal_time_ < rehearsal_pause) {
       rehearsal_fraction_ -= to_seconds(elapsed_time) / to_seconds(drain_duration);
-      wait_time_ = now;
-    } else if (now > wait_time_ + rehearsal_pause) {
+      yield_time_ = now;
+    } else if (now > yield_time_ + rehearsal_pause) {
       rehearsal_fraction_ = 1;
     }
   }
   [[nodiscard]] bool admits_account(std::uint64_t account_id) const {
-    if (is_rehearsal_viewer(account_id)) return rehearsal_fraction_ == 1;
+    if (is_rehearsal_viewer(account_id))
+      return !is_real_viewer_waiting_ && rehearsal_fraction_ == 1;
     return get_position(account_id) < fraction_;
   }
   // False once an admitted player of the account should leave.
-  [[nodiscard]] bool keeps_account(TimePoint now, std::uint64_t account_id) const {
-    return get_position(account_id) <
-           (is_rehearsal_viewer(account_id) ? rehearsal_fraction_ : get_kept_fraction(now));
+  [[nodiscard]] bool keeps_account(TimePoint now, std::uint64_t account_id) {
+    if (!is_rehearsal_viewer(account_id)) return get_position(account_id) < get_kept_fraction(now);
+    rehearsal_time_ = now;
+    return get_position(account_id) < rehearsal_fraction_;
   }
 
  private:
@@ -58,7 +61,10 @@ class Rollout {
   TimePoint change_time_;
   double rehearsal_fraction_ = 1;  // The share of the rehearsal accounts that are kept.
   TimePoint check_time_;
-  TimePoint wait_time_;  // When a real viewer last waited.
+  TimePoint rehearsal_time_ =
+      infinite_past;      // Of the last status for an admitted rehearsal player.
+  TimePoint yield_time_;  // When a real viewer last waited beside such players.
+  bool is_real_viewer_waiting_ = false;
 };
 
 }  // namespace fogrelay::edge

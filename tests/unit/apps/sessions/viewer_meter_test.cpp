@@ -17,13 +17,14 @@ class ViewerMeterTest : public testing::Test {
                                        .mean_rate = Bitrate::from_mbps(4),
                                        .update = update,
                                        .status = status,
-                                       .stream_name = "main"});
+                                       .stream_name = stream_name});
   }
   const GroupFigures& get_figures(Duration time, ClientKind client = ClientKind::native) {
     meter.advance_time(TimePoint{time});
     return meter.get_groups().at({"main", client, "north"});
   }
 
+  std::string stream_name = "main";
   std::string isp_name = "north";
   ViewerMeter meter{[this](const Address&) { return std::string_view{isp_name}; }};
   std::uint64_t viewer_id = 1;
@@ -67,6 +68,21 @@ TEST_F(ViewerMeterTest, CountsNoStartForAnUnconfirmedAdmissionOrAMoveFromAnother
   add_sample(12s);
   EXPECT_EQ(get_figures(13s).playing_count, 1);
   EXPECT_EQ(get_figures(13s).totals.start_count, 0);
+}
+
+TEST_F(ViewerMeterTest, MovesAPlayerToItsStreamOnceTheCatalogNamesIt) {
+  stream_name = "";
+  add_sample(10s);
+  stream_name = "main";
+  add_sample(11s);
+  EXPECT_EQ(get_figures(12s).playing_count, 1);
+}
+
+TEST_F(ViewerMeterTest, DatesAStallByTheNewestChunk) {
+  status.latest_age = 3s;
+  add_sample(10s);
+  EXPECT_EQ(get_figures(11s).stalled_count, 1);
+  EXPECT_EQ(get_figures(11s).chunk_time, TimePoint{7s});
 }
 
 TEST_F(ViewerMeterTest, SeparatesBrowsersAndRehearsals) {

@@ -1,0 +1,1 @@
+add_fogrelay_library(match_report fogrelay_checker fogrelay_dashboard fogrelay_sessions)
