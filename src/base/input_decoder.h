@@ -10,10 +10,15 @@
 
 namespace fogrelay::inline base {
 
+// While the node's thread has left input queued for this long, a driver's threads drop handshakes,
+// as they do when their socket has a backlog, and sheddable datagrams.
+inline constexpr Duration max_handshake_queue_delay = 50ms;
+inline constexpr Duration max_sheddable_queue_delay = 200ms;
+
 enum class DecodeResult : std::uint8_t {
   not_decoded,  // The datagram goes to Node::handle_datagram.
   essential,
-  sheddable,  // The driver drops it while the node's thread is overloaded.
+  sheddable,
 };
 
 struct DecodedDatagram {

@@ -20,6 +20,7 @@
 #include "drivers/posix/text_file.h"
 #include "drivers/webrtc/client_hello.h"
 #include "drivers/websocket/filter_factory.h"
+#include "transport/client_packets.h"
 #include "wire/channel_packet.h"
 #include "wire/credentials.h"
 #include "wire/origin_credentials.h"
@@ -92,17 +93,6 @@ std::size_t read_send_thread_count(const config_file::ConfigTable& table,
   const std::int64_t default_count = std::min<std::int64_t>(useful_count, CPU_COUNT(&cores) - 1);
   return static_cast<std::size_t>(table.find_integer("send_thread_count", 0, 256)
                                       .value_or(default_count < 2 ? 0 : default_count));
-}
-
-// What an edge receives from origins and other servers has its own socket, and so never waits
-// behind the requests of its clients.
-bool is_client_packet(std::uint8_t first_byte) {
-  constexpr std::array server_types{PacketType::cookie,         PacketType::sealed_reply,
-                                    PacketType::reset,          PacketType::denial,
-                                    PacketType::path_challenge, PacketType::gossip,
-                                    PacketType::stream_report};
-  return first_byte < stripe_packet_prefix &&
-         std::ranges::count(server_types, static_cast<PacketType>(first_byte)) == 0;
 }
 
 // An overloaded server first sheds viewers' key exchanges, then hellos, which fog nodes send

@@ -106,7 +106,8 @@ InputShard::WakeCondition InputShard::read_socket() {
 }
 
 InputShard::WakeCondition InputShard::filter_datagrams(TimePoint now) {
-  recorder_->is_shedding = queue_time_.load() < now - max_queue_delay;
+  const Duration queue_delay = now - queue_time_.load();
+  recorder_->is_shedding = queue_delay > max_sheddable_queue_delay;
   bool has_received = false;
   const bool has_backlog =
       receiver_.receive_datagrams(socket_, [&](const Address& source, ByteView datagram) {
@@ -114,7 +115,7 @@ InputShard::WakeCondition InputShard::filter_datagrams(TimePoint now) {
         if (!shedder_.try_shed_datagram(now, datagram))
           filter_->handle_datagram(now, source, datagram);
       });
-  shedder_.record_read(now, has_backlog);
+  shedder_.record_read(now, has_backlog || queue_delay > max_handshake_queue_delay);
   filter_->handle_timeout(now);
   publish_batch(now);
   // Errors occupy the receive buffer, and would end each wait for input at once.

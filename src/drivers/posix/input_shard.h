@@ -15,9 +15,6 @@ namespace fogrelay::posix {
 
 class InputShard {
  public:
-  // Sheddable datagrams are dropped while the node's thread has left input queued for this long.
-  static constexpr Duration max_queue_delay = 200ms;
-
   // When the reading thread must call read_socket again.
   struct WakeCondition {
     TimePoint time = infinite_future;

@@ -35,11 +35,15 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
     const Address browser{source.ip, source.port};
     const auto entry = browsers_.find(browser);
     if (entry == browsers_.end() || !entry->second.has_keys) return;
-    if (std::exchange(entry->second.step, WebRtcStep::consent) != WebRtcStep::consent) {
-      setup_retries_.stop_timer(browser);
-    }
+    const bool is_first =
+        std::exchange(entry->second.step, WebRtcStep::consent) != WebRtcStep::consent;
+    if (is_first) setup_retries_.stop_timer(browser);
     NodeProxy::handle_datagram(now, source, datagram);
-    return send_answer(now, browser, WebRtcStep::acknowledgement);
+    if (is_first || acknowledgement_delay_ == 0us)
+      return send_answer(now, browser, WebRtcStep::acknowledgement);
+    if (!std::exchange(entry->second.awaits_acknowledgement, true))
+      acknowledgement_timers_.emplace_back(now + acknowledgement_delay_, browser);
+    return;
   }
   if (!is_webrtc_packet(source, datagram)) return NodeProxy::handle_datagram(now, source, datagram);
   const auto step = static_cast<WebRtcStep>(datagram[1]);
@@ -79,6 +83,11 @@ void EndpointModel::handle_timeout(TimePoint now) {
   NodeProxy::handle_timeout(now);
   while (const std::optional<Address> peer = setup_retries_.take_expired_peer(now)) {
     send_answer(now, *peer, browsers_.at(*peer).step);
+  }
+  for (; now >= get_acknowledgement_time(); acknowledgement_timers_.pop_front()) {
+    const Address& browser = acknowledgement_timers_.front().second;
+    if (std::exchange(browsers_.at(browser).awaits_acknowledgement, false))
+      send_answer(now, browser, WebRtcStep::acknowledgement);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <unordered_map>
 
@@ -13,14 +14,16 @@ namespace fogrelay::harness {
 
 class EndpointModel final : public NodeProxy {
  public:
-  EndpointModel(Network& network, bool uses_gcm) : NodeProxy(network), uses_gcm_(uses_gcm) {}
+  EndpointModel(Network& network, bool uses_gcm, Duration acknowledgement_delay = {})
+      : NodeProxy(network), uses_gcm_(uses_gcm), acknowledgement_delay_(acknowledgement_delay) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void send_in_background(std::size_t wire_size, BackgroundTask task) override;
   void handle_timeout(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(NodeProxy::get_next_timeout(), setup_retries_.get_next_timeout());
+    return std::min({NodeProxy::get_next_timeout(), setup_retries_.get_next_timeout(),
+                     get_acknowledgement_time()});
   }
 
  private:
@@ -28,12 +31,19 @@ class EndpointModel final : public NodeProxy {
     WebRtcStep step = WebRtcStep::hello;  // The last one that the node has answered.
     TimePoint hello_time;
     bool has_keys = false;
+    bool awaits_acknowledgement = false;
   };
 
+  [[nodiscard]] TimePoint get_acknowledgement_time() const {
+    return acknowledgement_timers_.empty() ? infinite_future
+                                           : acknowledgement_timers_.front().first;
+  }
   void send_answer(TimePoint now, const Address& browser, WebRtcStep step);
 
   std::unordered_map<Address, Browser> browsers_;
   bool uses_gcm_;
+  Duration acknowledgement_delay_;
+  std::deque<std::pair<TimePoint, Address>> acknowledgement_timers_;
   // Of the tags of AES-GCM, until the role is charged. The packets keep their size.
   std::shared_ptr<std::atomic<std::size_t>> excess_size_ =
       std::make_shared<std::atomic<std::size_t>>();

@@ -3,24 +3,29 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/input_decoder.h"
 #include "testing/harness/browser/webrtc_packets.h"
-#include "wire/channel_packet.h"
+#include "transport/client_packets.h"
 
 namespace fogrelay::harness {
 namespace {
 
 constexpr ServerCosts edge_costs{.core_count = 6,
-                                 .fixed_role_thread_fraction = 0.1,
-                                 .max_queued_datagram_count = 20'000,
-                                 .received_datagram = {0.5, 3},
-                                 .received_message = {1.6, 0},
-                                 .channel_handshake = {60, 110},
-                                 .webrtc_handshake = {0, 240},
-                                 .sent_message = {5, 0},
+                                 .fixed_role_thread_fraction = 0.06,
+                                 .fixed_other_core_count = 0.15,
+                                 .max_queued_datagram_count = 100'000,
+                                 .max_background_us = 200'000,
+                                 .has_input_shards = true,
+                                 .received_datagram = {0.05, 2.5},
+                                 .received_message = {0.7, 0.9},
+                                 .channel_handshake = {60, 0, 110},
+                                 .admitted_handshake = {120, 0},
+                                 .webrtc_handshake = {0, 40, 65},
+                                 .sent_message = {4, 0},
                                  .sent_message_byte = {0.003, 0},
-                                 .send_call = {0.55, 3.5},
+                                 .send_call = {0.2, 3.3},
                                  .sent_datagram = {0.05, 0.35},
-                                 .sent_webrtc_datagram = {0, 0.3}};
+                                 .sent_webrtc_datagram = {0, 0.6}};
 
 // The scheduler has one thread.
 constexpr ServerCosts scheduler_costs{.core_count = 2,
@@ -29,6 +34,7 @@ constexpr ServerCosts scheduler_costs{.core_count = 2,
                                       .received_datagram = {3, 0},
                                       .received_message = {7.5, 0},
                                       .channel_handshake = {50, 0},
+                                      .admitted_handshake = {50, 0},
                                       .webrtc_handshake = {240, 0},
                                       .sent_message = {0, 0},  // Part of send_call.
                                       .sent_message_byte = {0.01, 0},
@@ -38,6 +44,10 @@ constexpr ServerCosts scheduler_costs{.core_count = 2,
 
 // As in ParallelSender: the role's thread waits while the other threads are this far behind.
 constexpr double max_queue_delay_us = 4000;
+
+bool has_webrtc_step(const Address& source, ByteView datagram, WebRtcStep step) {
+  return is_webrtc_packet(source, datagram) && static_cast<WebRtcStep>(datagram[1]) == step;
+}
 
 double to_microseconds(TimePoint time) {
   return static_cast<double>(time.time_since_epoch().count());
@@ -57,20 +67,55 @@ CpuBudget::CpuBudget(Role role, double core_count)
     : costs_(get_server_costs(role)),
       site_share_(get_site_share(role, core_count)),
       role_thread_{site_share_ * (1 - costs_.fixed_role_thread_fraction)},
-      all_cores_{core_count - site_share_ * costs_.fixed_role_thread_fraction} {}
+      all_cores_{core_count - site_share_ * (costs_.fixed_role_thread_fraction +
+                                             costs_.fixed_other_core_count)} {}
 
-void CpuBudget::charge_receive(TimePoint now, const Address& source, ByteView datagram,
+bool CpuBudget::charge_receive(TimePoint now, const Address& source, ByteView datagram,
                                bool is_server) {
+  using namespace channel_packet;
   charge_cost(now, costs_.received_datagram, is_server);
+  if (has_webrtc_step(source, datagram, WebRtcStep::key_exchange))
+    return try_charge_handshake(now, costs_.webrtc_handshake, is_server);
   // A repeated connect packet needs no further key exchange.
-  if (has_packet_type(datagram, PacketType::connect) && datagram.size() > sizeof(ConnectionId) &&
-      connection_ids_.emplace(to_string_view(datagram.subspan(1, sizeof(ConnectionId)))).second) {
-    charge_cost(now, costs_.channel_handshake, is_server);
+  if (!has_packet_type(datagram, PacketType::connect) || datagram.size() <= role_offset ||
+      connection_ids_.contains(read_identifier(datagram))) {
+    return true;
   }
-  if (is_webrtc_packet(source, datagram) &&
-      static_cast<WebRtcStep>(datagram[1]) == WebRtcStep::key_exchange) {
-    charge_cost(now, costs_.webrtc_handshake, is_server);
+  const bool is_new_viewer =
+      is_viewer_connect(datagram) && !is_lease_key_id(datagram.subspan(lease_key_id_offset));
+  const CpuCost& cost = is_new_viewer ? costs_.channel_handshake : costs_.admitted_handshake;
+  if (!try_charge_handshake(now, cost, is_server)) return false;
+  connection_ids_.insert(read_identifier(datagram));
+  return true;
+}
+
+bool CpuBudget::try_charge_handshake(TimePoint now, const CpuCost& cost, bool is_server) {
+  if (cost.background_us > 0 && background_backlog_us_ > costs_.max_background_us * site_share_)
+    return false;
+  charge_cost(now, cost, is_server);
+  background_backlog_us_ += cost.background_us;
+  return true;
+}
+
+bool CpuBudget::try_shed_datagram(TimePoint now, const Address& source, ByteView datagram,
+                                  Duration queue_delay, const Node& role) {
+  if (!costs_.has_input_shards || queue_delay <= max_handshake_queue_delay) return false;
+  const bool is_handshake = is_webrtc_packet(source, datagram)
+                                ? has_webrtc_step(source, datagram, WebRtcStep::hello)
+                                : has_packet_type(datagram, PacketType::hello) ||
+                                      channel_packet::is_viewer_connect(datagram);
+  if (Bytes output; !is_handshake && (queue_delay <= max_sheddable_queue_delay ||
+                                      dynamic_cast<const InputDecoder&>(role).decode_datagram(
+                                          datagram, output) != DecodeResult::sheddable)) {
+    return false;
   }
+  const double decryption_us = is_handshake ? 0 : costs_.received_message.other_threads_us;
+  charge_cost(now, {0, costs_.received_datagram.other_threads_us + decryption_us}, false);
+  return true;
+}
+
+bool CpuBudget::has_priority(ByteView datagram) const {
+  return costs_.has_input_shards && !datagram.empty() && !is_client_packet(datagram[0]);
 }
 
 void CpuBudget::charge_message(TimePoint now, Direction direction, std::size_t size,
@@ -108,16 +153,20 @@ void CpuBudget::collect_metrics(MetricSink& sink) const {
   sink.add_metric("all_cores_busy_seconds_total", {}, all_cores_.busy_duration_us / 1e6);
 }
 
-void CpuBudget::Resource::add_work(double start_time_us, double work_us) {
+double CpuBudget::Resource::add_work(double start_time_us, double work_us) {
+  const double idle_us = std::max(0.0, start_time_us - idle_time_us) * core_count;
   idle_time_us = std::max(idle_time_us, start_time_us) + work_us / core_count;
   busy_duration_us += work_us / core_count;
+  return idle_us;
 }
 
 void CpuBudget::charge_cost(TimePoint now, const CpuCost& cost, bool is_server, double count) {
   if (is_server) count *= site_share_;
   const double start_time_us = std::max(to_microseconds(now), role_thread_.idle_time_us);
   role_thread_.add_work(start_time_us, count * cost.role_thread_us);
-  all_cores_.add_work(start_time_us, count * (cost.role_thread_us + cost.other_threads_us));
+  const double idle_us =
+      all_cores_.add_work(start_time_us, count * (cost.role_thread_us + cost.other_threads_us));
+  background_backlog_us_ = std::max(0.0, background_backlog_us_ - idle_us);
   role_thread_.idle_time_us =
       std::max(role_thread_.idle_time_us, all_cores_.idle_time_us - max_queue_delay_us);
 }

@@ -61,7 +61,9 @@ std::unique_ptr<NodeProxy> create_webrtc_model(const RunPlan& plan, NodeIndex no
   }
   const bool serves_browsers =
       spec.role != Role::origin && std::ranges::any_of(groups, has_browsers);
-  return serves_browsers ? std::make_unique<EndpointModel>(network, spec.role != Role::fog)
+  return serves_browsers ? std::make_unique<EndpointModel>(
+                               network, spec.role != Role::fog,
+                               spec.role == Role::edge ? edge_acknowledgement_delay : 0us)
                          : nullptr;
 }
 
@@ -127,8 +129,13 @@ TimePoint NodeHost::read_socket_buffer(TimePoint now) {
   auto datagram = socket_buffer_.begin();
   for (; datagram != socket_buffer_.end() && now < end_time; ++datagram) {
     input_delay_ = now - datagram->arrival_time;
-    hand_over_datagram(now, services_.plan.world.find_node(datagram->source).value_or(node_),
-                       datagram->source, datagram->bytes);
+    if (cpu_budget_ && cpu_budget_->try_shed_datagram(now, datagram->source, datagram->bytes,
+                                                      input_delay_, *role_)) {
+      counters_.count_packet(LinkOutcome::socket_overflow);
+    } else {
+      hand_over_datagram(now, services_.plan.world.find_node(datagram->source).value_or(node_),
+                         datagram->source, datagram->bytes);
+    }
     socket_buffer_size_ -= get_buffered_size(datagram->source, datagram->bytes.size());
     if (cpu_budget_) now = get_output_time();
   }
@@ -357,20 +364,27 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
     return hand_over_datagram(envelope.time, envelope.source, source, datagram);
   }
   const bool is_server = services_.plan.world.is_server(node_);
-  if (socket_buffer_size_ >= (is_server ? server_socket_buffer_size : home_socket_buffer_size)) {
+  const bool has_priority = cpu_budget_ && cpu_budget_->has_priority(datagram);
+  if (!has_priority &&
+      socket_buffer_size_ >= (is_server ? server_socket_buffer_size : home_socket_buffer_size)) {
     return counters_.count_packet(LinkOutcome::socket_overflow);
   }
   socket_buffer_size_ += get_buffered_size(source, datagram.size());
-  socket_buffer_.push_back({source, {datagram.begin(), datagram.end()}, envelope.time});
+  const auto position =
+      has_priority ? std::ranges::partition_point(
+                         socket_buffer_,
+                         [&](const auto& other) { return cpu_budget_->has_priority(other.bytes); })
+                   : socket_buffer_.end();
+  socket_buffer_.insert(position, {source, {datagram.begin(), datagram.end()}, envelope.time});
 }
 
 void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Address& source,
                                   ByteView datagram) {
   counters_.count_packet(LinkOutcome::delivered);
   const auto pass_datagram = [&](Node& role, TimePoint role_time) {
-    if (cpu_budget_) {
-      cpu_budget_->charge_receive(now_, source, datagram,
-                                  services_.plan.world.is_server(source_node));
+    if (cpu_budget_ && !cpu_budget_->charge_receive(now_, source, datagram,
+                                                    services_.plan.world.is_server(source_node))) {
+      return;
     }
     // A browser discards what an edge sends on a connection that it has closed.
     const bool is_discarded = webrtc_model_ && services_.plan.world.is_server(source_node) &&

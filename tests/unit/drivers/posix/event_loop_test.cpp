@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "base/input_deferral.h"
-#include "drivers/posix/input_shard.h"
 #include "drivers/posix/socket_address.h"
 #include "drivers/posix/tcp_transport.h"
 
@@ -369,7 +368,7 @@ TEST_P(InputShardTest, DropsOnlySheddableDatagramsWhileTheNodeIsBehind) {
   };
   loop.post([&](TimePoint /*now*/) {
     send_value(DecodeResult::sheddable, 1);
-    std::this_thread::sleep_for(InputShard::max_queue_delay + 10ms);
+    std::this_thread::sleep_for(max_sheddable_queue_delay + 10ms);
     send_value(DecodeResult::sheddable, 2);
     send_value(DecodeResult::essential, 3);
     send_value(DecodeResult::not_decoded, 4);

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testing/harness/run/request_report.h"
-#include "wire/stripe_packet.h"
+#include "wire/channel_packet.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -46,42 +46,70 @@ TEST(CpuBudgetTest, DatagramsToOneDestinationShareASendCall) {
 
 TEST(CpuBudgetTest, IdleTimeIsNotSavedForLaterWork) {
   CpuBudget budget(Role::scheduler, 2);
-  const Bytes datagram(100, static_cast<std::uint8_t>(PacketType::connect));
-  budget.charge_receive(TimePoint{10s}, {}, datagram, false);
+  const Bytes datagram(200, static_cast<std::uint8_t>(PacketType::connect));
+  std::ignore = budget.charge_receive(TimePoint{10s}, {}, datagram, false);
   EXPECT_GT(budget.get_idle_time(), TimePoint{10s + 50us});
   EXPECT_LT(budget.get_idle_time(), TimePoint{10s + 1ms});
 }
 
 TEST(CpuBudgetTest, RepeatedConnectPacketCostsNoKeyExchange) {
   CpuBudget budget(Role::scheduler, 2);
-  const Bytes datagram(100, static_cast<std::uint8_t>(PacketType::connect));
-  budget.charge_receive({}, {}, datagram, false);
-  budget.charge_receive(TimePoint{1s}, {}, datagram, false);
+  const Bytes datagram(200, static_cast<std::uint8_t>(PacketType::connect));
+  std::ignore = budget.charge_receive({}, {}, datagram, false);
+  std::ignore = budget.charge_receive(TimePoint{1s}, {}, datagram, false);
   EXPECT_LT(budget.get_idle_time(), TimePoint{1s + 10us});
 }
 
-// One second of `fogrelay-load requests --match-day 1` for a full site.
+Bytes create_viewer_connect(std::uint32_t id) {
+  Bytes datagram(200);
+  copy_bytes(channel_packet::make_prefix(PacketType::connect, id), datagram.data());
+  return datagram;
+}
+
+TEST(CpuBudgetTest, EdgeRunsNewViewersKeyExchangesOnlyOnIdleCores) {
+  const auto count_accepted = [](std::uint32_t sends_per_millisecond) {
+    CpuBudget budget(Role::edge, 6);
+    std::uint32_t accepted_count = 0;
+    for (std::uint32_t index = 0; index < 4000; ++index) {
+      const TimePoint now{index * 1ms};
+      for (std::uint32_t ip = 0; ip < sends_per_millisecond; ++ip)
+        budget.charge_send(now, Address::from_ipv4(ip, 1), 1400, false);
+      accepted_count += budget.charge_receive(now, {}, create_viewer_connect(index), false) ? 1 : 0;
+    }
+    return accepted_count;
+  };
+  EXPECT_EQ(count_accepted(1000), 4000);
+  EXPECT_LT(count_accepted(2000), 2000);
+}
+
+// One second of `fogrelay-load requests --match-day 1` for a full site with 70% browsers.
 double measure_utilization(std::uint32_t repair_count) {
   CpuBudget budget(Role::edge, 6);
   std::uint32_t ip = 0;
-  const auto send_datagram = [&](std::size_t size) {
-    budget.charge_send({}, Address::from_ipv4(++ip, 1), size, false);
+  const auto send_datagram = [&](std::size_t size, bool may_be_browser) {
+    Address destination = Address::from_ipv4(++ip, 1);
+    if (may_be_browser && ip % 10 < 7) destination.transport = Transport::webrtc;
+    budget.charge_send({}, destination, size, false);
   };
   const Bytes request(60, static_cast<std::uint8_t>(PacketType::sealed));
   constexpr std::uint32_t update_count = 32'000;
-  constexpr std::uint32_t feed_and_direct_stripe_count = 480'000;
+  constexpr std::uint32_t feed_count = 140'000;
+  constexpr std::uint32_t direct_stripe_count = 285'000;
+  constexpr std::uint32_t acknowledgement_count = 90'000;
   for (std::uint32_t index = 0; index < update_count + repair_count; ++index) {
-    budget.charge_receive({}, {}, request, false);
+    std::ignore = budget.charge_receive({}, {}, request, false);
     budget.charge_message({}, Direction::received, request.size(), false);
     if (index < update_count) budget.charge_message({}, Direction::sent, 100, false);
-    send_datagram(index < update_count ? 130 : 1400);
+    send_datagram(index < update_count ? 130 : 1400, true);
   }
-  for (std::uint32_t index = 0; index < feed_and_direct_stripe_count; ++index) send_datagram(1400);
+  for (std::uint32_t index = 0; index < feed_count + direct_stripe_count; ++index)
+    send_datagram(1400, index >= feed_count);
+  for (std::uint32_t index = 0; index < acknowledgement_count; ++index) send_datagram(57, false);
   return to_seconds(budget.get_idle_time().time_since_epoch());
 }
 
 TEST(CpuBudgetTest, EdgeSaturatesWithin25PercentOfTheRealOne) {
-  constexpr std::uint32_t real_repair_rate = 120'000;  // See journal/server-cpu-model.md.
+  constexpr std::uint32_t real_repair_rate = 350'000;  // See journal/server-cpu-model.md.
   EXPECT_LT(measure_utilization(real_repair_rate * 3 / 4), 1);
   EXPECT_GT(measure_utilization(real_repair_rate * 5 / 4), 1);
 }
