@@ -32,6 +32,8 @@ using BackgroundTask = std::function<void(Network& network)>;
 struct SendProgress {
   TimePoint time;
   std::uint64_t unsent_size = 0;
+  // The sending threads are behind, so the node's thread had to help with the latest task.
+  bool is_backlogged = false;
 };
 
 // In the terms of RFC 4787.

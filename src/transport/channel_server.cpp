@@ -73,12 +73,14 @@ void ChannelServer::send_message(PeerIndex peer, ByteView message) {
 }
 
 void ChannelServer::send_reply(Channel& channel, ByteView message) {
-  const std::array prefix{static_cast<std::uint8_t>(PacketType::sealed_reply),
-                          channel.credential_serial};
-  const ByteView packet =
-      seal_packet(channel.peer.keys.server_key, prefix, channel.send_counter++, message);
-  if (packet.empty() || packet.size() > channel.peer.datagram_limit) return;
-  network_.send(channel.peer.address, packet, {});
+  const Peer& peer = channel.peer;
+  const ReplyPrefix prefix{static_cast<std::uint8_t>(PacketType::sealed_reply),
+                           channel.credential_serial};
+  const std::uint64_t counter = channel.send_counter++;
+  if (reply_header_size + message.size() + noise::mac_size > peer.datagram_limit) return;
+  if (reply_sink_ != nullptr && peer.can_send_in_background())
+    return reply_sink_->add_reply(peer, prefix, counter, message);
+  network_.send(peer.address, seal_packet(peer.keys.server_key, prefix, counter, message), {});
 }
 
 void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {

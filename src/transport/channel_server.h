@@ -42,6 +42,16 @@ class ChannelListener {
   virtual void handle_close(TimePoint now, PeerIndex peer) = 0;
 };
 
+using ReplyPrefix = std::array<std::uint8_t, 2>;
+
+// Seals and sends a server's replies later. The arguments are those of channel_packet::seal_packet.
+class ReplySink {
+ public:
+  virtual ~ReplySink() = default;
+  virtual void add_reply(const Peer& peer, ReplyPrefix prefix, std::uint64_t counter,
+                         ByteView message) = 0;
+};
+
 struct ChannelServerOptions {
   bool sends_probes = false;
   bool accepts_clients = true;  // False: only other servers may connect.
@@ -74,6 +84,8 @@ class ChannelServer {
   // since.
   void handle_opened(TimePoint now, const Address& source, const OpenedMessage& message);
   void send_message(PeerIndex peer, ByteView message);
+  // While it is not null, `sink` gets the replies to peers that can_send_in_background.
+  void set_reply_sink(ReplySink* sink) { reply_sink_ = sink; }
   // Calls ChannelListener::handle_close.
   void close_channel(TimePoint now, PeerIndex peer);
   // Closes the channel, and tells its client why. For an open one, ends_session(cause) must hold.
@@ -182,6 +194,7 @@ class ChannelServer {
   DatagramDeferrer defer_datagram_;
   Network& network_;
   ChannelListener& listener_;
+  ReplySink* reply_sink_ = nullptr;
   ServerHandshake handshake_;
   Key128 source_hash_key_;
   std::vector<Channel> channels_;

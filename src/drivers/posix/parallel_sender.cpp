@@ -19,6 +19,9 @@ constexpr std::size_t max_local_size = 30'000;
 constexpr std::size_t max_local_task_count = 15;
 // Tasks per system call. Small, so that a preempted thread delays few.
 constexpr std::size_t claim_size = 4;
+// With fewer cores than threads, the node's thread, on which all of them wait, gets the share of
+// three.
+constexpr int niceness_increment = 5;
 
 }  // namespace
 
@@ -158,7 +161,8 @@ SendProgress ParallelSender::get_progress() const {
   // In this order, the time is no earlier than the departure of any byte that counts as sent.
   const std::uint64_t sent_size = sent_size_;
   return {.time = get_monotonic_time(),
-          .unsent_size = submitted_size_ - sent_size + open_batch_->wire_size};
+          .unsent_size = submitted_size_ - sent_size + open_batch_->wire_size,
+          .is_backlogged = has_helped_};
 }
 
 UdpSendCounters ParallelSender::get_counters() const {
@@ -174,6 +178,7 @@ void ParallelSender::submit_batch() {
   std::unique_lock lock{mutex_};
   queued_batches_.push_back(std::move(open_batch_));
   ++queued_count_;
+  has_helped_ = false;
   while (
       queued_batches_.size() > max_batches_per_thread * workers_.size() ||
       (!queued_batches_.empty() && now - queued_batches_.front()->submit_time > max_queue_delay)) {
@@ -181,6 +186,7 @@ void ParallelSender::submit_batch() {
     queued_batches_.pop_front();
     --queued_count_;
     lock.unlock();
+    has_helped_ = true;
     send_open_batch();
     lock.lock();
     unused_batches_.push_back(std::move(open_batch_));
@@ -212,6 +218,8 @@ void ParallelSender::claim_tasks(SocketNetwork& network) {
 
 // Under overload, input gets as much time as sending, so that neither starves the other.
 void ParallelSender::run_thread(Worker& worker) {
+  // On Linux, nice() changes only the calling thread.
+  if (worker.shard != nullptr) std::ignore = nice(niceness_increment);
   for (bool must_continue = true; must_continue;) {
     const TimePoint start_time = get_monotonic_time();
     const bool has_worked = run_next_work(worker);

@@ -67,6 +67,7 @@ class ParallelSender {
   std::uint64_t submitted_size_ = 0;  // In wire bytes, without the open batch.
   std::unique_ptr<Batch> open_batch_;
   Address previous_destination_;
+  bool has_helped_ = false;  // In the latest call of submit_batch.
 
   // The threads share the members from here on, which therefore start a cache line.
   alignas(64) mutable std::mutex mutex_;

@@ -71,7 +71,9 @@ class BackgroundNetwork final : public Network {
     if (std::exchange(destination_, destination) != destination) {
       stream_ = streams_.find_value({destination.ip, destination.port}).value_or(nullptr);
     }
-    if (stream_) saved_size_ += stream_->send_datagram(network_, destination, header, payload);
+    if (!stream_) return;
+    if (has_packet_type(header, PacketType::sealed_reply)) stream_->mark_served();
+    saved_size_ += stream_->send_datagram(network_, destination, header, payload);
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "roles/edge/admission_controller.h"
 #include "roles/edge/capacity/egress_monitor.h"
 #include "roles/edge/egress/feed_service.h"
+#include "roles/edge/egress/reply_batch.h"
 #include "roles/edge/packet_opener.h"
 #include "roles/edge/players/player_service.h"
 #include "roles/edge/players/stream_reporter.h"
@@ -32,6 +33,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
  public:
   EdgeImpl(EdgeConfig config, Network& network, TimePoint now)
       : context_(std::move(config), network, *this, now),
+        replies_(context_.paced_network, network),
         identity_(context_.config.keys, context_.random),
         follower_(*context_.config.cluster, context_.config.origins, identity_,
                   context_.paced_network, sequencer_, now),
@@ -72,8 +74,13 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       context_.queue.prefetch_peer(peer);
       players_.prefetch_session(peer);
     }
+    context_.batch_backlog = context_.get_excess_backlog();
+    context_.server.set_reply_sink(&replies_);
     for (const auto& [source, bytes] : datagrams)
       context_.server.handle_opened(now, source, PacketOpener::read_message(bytes));
+    context_.server.set_reply_sink(nullptr);
+    context_.batch_backlog.reset();
+    replies_.flush_replies();
   }
 
   void handle_timeout(TimePoint now) override {
@@ -102,7 +109,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   bool reserve_upload(TimePoint now, std::size_t wire_size, TrafficClass kind) override {
-    advance_time(now);
+    if (now != now_) advance_time(now);
     return context_.paced_network.reserve_upload(wire_size, kind);
   }
 
@@ -399,6 +406,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   EdgeContext context_;
   std::map<TrackId, EdgeTrack>& tracks_ = context_.tracks.get_tracks();
   PacketOpener opener_;
+  ReplyBatch replies_;
   ClientIdentity identity_;
   ChunkSequencer sequencer_{context_.settings, *this};
   OriginFollower follower_;

@@ -60,6 +60,7 @@ struct EdgeContext {
   }
   // The backlog beyond the one chunk that a fully loaded edge always has in progress.
   [[nodiscard]] Duration get_excess_backlog() const {
+    if (batch_backlog) return *batch_backlog;
     const Duration backlog = get_backlog();
     Duration excess = backlog;
     if (backlog == 0us) return excess;
@@ -82,6 +83,8 @@ struct EdgeContext {
   Ledger ledger;
   const ContentKeyCache* content_keys = nullptr;  // Set before a track has a chunk.
   const StreamIndex* index = nullptr;             // Set before the first datagram.
+  // The excess backlog at the start of a batch of decoded datagrams, which changes it little.
+  std::optional<Duration> batch_backlog;
   TimePoint start_time;
   TimePoint origin_answer_time;    // When an origin last confirmed the latest chunks.
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.

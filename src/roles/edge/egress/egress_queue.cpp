@@ -35,11 +35,19 @@ void EgressQueue::add_feed(PeerIndex peer, ChunkId chunk_id, ByteView stripe_ind
   PeerState& state = get_peer_state(peer);
   for (const std::uint8_t stripe_index : stripe_indices) {
     const FeedJob job{chunk_id, peer, state.generation, stripe_index, is_repair};
-    const auto precedes_job = [&](const FeedJob& other) { return other.is_repair && other < job; };
-    const auto position =
-        is_repair ? std::ranges::partition_point(feed_jobs_, precedes_job) : feed_jobs_.end();
-    if (position != feed_jobs_.end() && *position == job) continue;
-    feed_jobs_.insert(position, job);
+    if (is_repair) {
+      const auto position = std::ranges::partition_point(
+          feed_jobs_, [&](const FeedJob& other) { return other.is_repair && other < job; });
+      if (position != feed_jobs_.end() && *position == job) continue;
+      feed_jobs_.insert(position, job);
+    } else {
+      // Repairs are inserted before all other jobs, so they do not change the distances.
+      const std::uint64_t distance = ++feed_serial_ - state.last_feed_serial;
+      if (std::exchange(state.last_feed_serial, feed_serial_) != 0)
+        feed_jobs_[feed_jobs_.size() - distance].next_distance =
+            static_cast<std::uint32_t>(distance);
+      feed_jobs_.push_back(job);
+    }
     ++state.feed_job_count;
   }
   if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
@@ -59,7 +67,7 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
   queue.backlog_count += repair->get_backlog_count() - before.get_backlog_count();
   if (repair->get_mask(delivery) != 0 && before.get_mask(delivery) == 0) {
     // A repair answered late is requested again, and then often sent twice.
-    std::deque<PeerIndex>& peers = queue.get_repair_jobs(delivery)[chunk_id.sequence];
+    std::deque<PeerIndex>& peers = queue.get_repair_jobs(delivery)[chunk_id.sequence].peers;
     peers.insert(delivery == Delivery::repair ? peers.begin() : peers.end(), peer);
   }
   if (repair->mask == 0) repairs.erase(repair);
@@ -149,8 +157,13 @@ std::size_t EgressQueue::get_backlog_count(TrackId track_id) const {
 }
 
 void EgressQueue::send_stripes(TimePoint now) {
+  Duration repair_delay{};
   for (auto& [track_id, queue] : queues_) {
     for (auto& [key, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
+    for (auto& [sequence, job] : queue.repair_jobs) {
+      job.start_time = std::min(job.start_time, now);
+      repair_delay = std::max(repair_delay, now - job.start_time);
+    }
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
   if (!std::exchange(has_slice_ended_, false)) yield_time_ = now;
@@ -171,8 +184,10 @@ void EgressQueue::send_stripes(TimePoint now) {
   batch_.flush_stripes();
   // The egress limit was not the cause if it has allowed the next batch meanwhile.
   has_slice_ended_ |= is_limited && slice_end_time_ && yield_time_ >= network_.get_batch_time();
+  is_sender_backlogged_ = is_limited && (is_sender_backlogged_ || has_slice_ended_);
   coalescing_.record_slice(now, has_slice_ended_);
   next_timeout_ = has_slice_ended_ ? now : is_limited ? network_.get_batch_time() : infinite_future;
+  is_shedding_repairs_ = lacks_cpu_time() && repair_delay > settings_.playout_deadline / 4;
 }
 
 void EgressQueue::release_overdue_stripes(TimePoint now) {
@@ -193,7 +208,7 @@ void EgressQueue::prefetch_destination(PeerIndex peer) const {
   prefetch_object(destination.keys.tag_key);
 }
 
-bool EgressQueue::start_destination() {
+bool EgressQueue::start_destination(bool is_feed) {
   if (!batch_.is_full()) return true;
   batch_.flush_stripes();
   const std::optional<SendProgress> progress = network_.get_send_progress();
@@ -203,16 +218,20 @@ bool EgressQueue::start_destination() {
     slice_end_time_ =
         progress->time + std::clamp(progress->time - yield_time_, min_time_slice, max_time_slice);
   yield_time_ = progress->time;
-  has_slice_ended_ = progress->time >= *slice_end_time_;
+  is_sender_backlogged_ |= progress->is_backlogged;
+  // Only this thread can handle input, so it does that before it helps with players' stripes.
+  has_slice_ended_ = progress->time >= *slice_end_time_ || (progress->is_backlogged && !is_feed);
   return !has_slice_ended_;
 }
 
 // The oldest chunk goes first, and catch-up last. Repairs cannot overtake a direct stripe that is
-// about to expire, so they cannot stop a grant.
+// about to expire, so they cannot stop a grant. An edge that lacks CPU time sends all direct
+// stripes first, because they share send calls.
 std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
   const TimePoint expiring_time = now - get_discard_backlog(settings_);
   std::optional<JobChoice> choice;
-  std::tuple<bool, bool, TimePoint> best_rank;
+  const Delivery first_deferred = lacks_cpu_time() ? Delivery::repair : Delivery::catch_up;
+  std::tuple<bool, Delivery, TimePoint> best_rank;
   for (auto& [track_id, queue] : queues_) {
     for (const Delivery delivery : {Delivery::repair, Delivery::direct, Delivery::catch_up}) {
       const std::optional<TimePoint> origin_time = queue.find_origin_time(delivery);
@@ -220,8 +239,8 @@ std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
       // A job whose chunk has expired is discarded without egress.
       const bool is_expiring = *origin_time == infinite_past ||
                                (delivery == Delivery::direct && *origin_time < expiring_time);
-      const std::tuple rank{!is_expiring, !is_expiring && delivery == Delivery::catch_up,
-                            *origin_time};
+      const bool is_deferred = !is_expiring && delivery >= first_deferred;
+      const std::tuple rank{!is_expiring, is_deferred ? delivery : Delivery::direct, *origin_time};
       if (choice && rank >= best_rank) continue;
       choice = {&queue, delivery, is_expiring};
       best_rank = rank;
@@ -274,20 +293,31 @@ bool EgressQueue::send_feeds(TimePoint now) {
       prefetch_peer(feed_jobs_[prefetch_distance].peer);
       prefetch_destination(feed_jobs_[prefetch_distance].peer);
     }
-    const FeedJob& job = feed_jobs_.front();
-    PeerState& state = peers_[job.peer];
-    if (job.generation != state.generation) continue;
-    if (!start_destination()) return false;
-    StoredChunk* chunk =
-        is_stale ? nullptr
-                 : tracks_.add_track(job.chunk_id.track_id).store.find_chunk(job.chunk_id.sequence);
-    if (chunk != nullptr && send_run(job.peer, *chunk, {job.stripe_index, job.is_repair}) == 0)
-      return false;
-    ++(chunk != nullptr ? counters_.feed_count : counters_.expired_count);
-    --state.feed_job_count;
+    FeedJob& job = feed_jobs_.front();
+    if (job.is_sent || job.generation != peers_[job.peer].generation) continue;
+    if (!start_destination(/*is_feed=*/true) || !send_feed_job(job, is_stale)) return false;
+    // While CPU time is the limit, a node's later stripes share the send call.
+    for (std::size_t index = 0; is_sender_backlogged_ && feed_jobs_[index].next_distance != 0;) {
+      index += feed_jobs_[index].next_distance;
+      if (!send_feed_job(feed_jobs_[index], is_stale)) break;
+    }
   }
   feed_busy_time_ = infinite_future;
   feed_wait_time_.reset();
+  return true;
+}
+
+bool EgressQueue::send_feed_job(FeedJob& job, bool is_stale) {
+  StoredChunk* chunk =
+      is_stale ? nullptr
+               : tracks_.add_track(job.chunk_id.track_id).store.find_chunk(job.chunk_id.sequence);
+  if (chunk != nullptr && send_run(job.peer, *chunk, {job.stripe_index, job.is_repair}) == 0)
+    return false;
+  ++(chunk != nullptr ? counters_.feed_count : counters_.expired_count);
+  PeerState& state = peers_[job.peer];
+  --state.feed_job_count;
+  if (!job.is_repair && job.next_distance == 0) state.last_feed_serial = 0;
+  job.is_sent = true;
   return true;
 }
 
@@ -341,7 +371,8 @@ bool EgressQueue::send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk
 bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
   const bool is_catch_up = delivery == Delivery::catch_up;
   RepairJobs& jobs = queue.get_repair_jobs(delivery);
-  auto& [sequence, peers] = *jobs.begin();
+  const SequenceNumber sequence = jobs.begin()->first;
+  std::deque<PeerIndex>& peers = jobs.begin()->second.peers;
   StoredChunk* chunk = queue.track.store.find_chunk(sequence);
   const ChunkId chunk_id{queue.track.id, sequence};
   std::uint64_t& counter = chunk == nullptr ? counters_.expired_count

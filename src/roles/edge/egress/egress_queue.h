@@ -66,6 +66,8 @@ class EgressQueue {
   [[nodiscard]] bool lacks_cpu_time() const {
     return next_timeout_ != infinite_future && coalescing_.is_exhausted();
   }
+  // True while the edge lacks CPU time and further repairs would wait too long.
+  [[nodiscard]] bool is_shedding_repairs() const { return is_shedding_repairs_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // Queued stripes for players, without catch-up and held stripes.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
@@ -83,6 +85,8 @@ class EgressQueue {
     std::uint32_t generation = 0;
     std::uint8_t stripe_index = 0;
     bool is_repair = false;
+    bool is_sent = false;             // With an earlier job of its peer.
+    std::uint32_t next_distance = 0;  // To the peer's next job that is no repair, or 0.
 
     auto operator<=>(const FeedJob&) const = default;
   };
@@ -100,6 +104,7 @@ class EgressQueue {
   struct PeerState {
     std::uint32_t generation = 0;
     std::uint32_t feed_job_count = 0;
+    std::uint64_t last_feed_serial = 0;  // Of its last unsent job that is no repair, or 0.
     PendingRepairs repairs;
   };
   // Dense, so that a chunk costs the edge's thread one sequential pass over its recipients.
@@ -122,7 +127,11 @@ class EgressQueue {
     auto operator<=>(const DirectKey&) const = default;
   };
   using DirectJobs = std::map<DirectKey, DirectJob>;
-  using RepairJobs = std::map<SequenceNumber, std::deque<PeerIndex>>;
+  struct RepairJob {
+    std::deque<PeerIndex> peers;
+    TimePoint start_time = infinite_future;  // As in DirectJob.
+  };
+  using RepairJobs = std::map<SequenceNumber, RepairJob>;
   struct TrackQueue {
     EdgeTrack& track;
     DirectJobs direct_jobs;
@@ -149,6 +158,7 @@ class EgressQueue {
   void add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, bool is_paced);
   // Each returns false if the egress limit or the end of the time slice stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
+  [[nodiscard]] bool send_feed_job(FeedJob& job, bool is_stale);
   [[nodiscard]] bool send_direct_job(TimePoint now, TrackQueue& queue);
   [[nodiscard]] bool send_repair_job(TrackQueue& queue, Delivery delivery);
   // Sends or, if `chunk` is nullptr, discards the stripes of `job` for `peer`. Returns true if none
@@ -157,7 +167,7 @@ class EgressQueue {
                                      PeerIndex peer);
   void prefetch_destination(PeerIndex peer) const;
   // Call before each destination. Returns false if the time slice has ended.
-  [[nodiscard]] bool start_destination();
+  [[nodiscard]] bool start_destination(bool is_feed = false);
   // The next job for players, or nullopt if there is none.
   [[nodiscard]] std::optional<JobChoice> choose_job(TimePoint now);
   [[nodiscard]] TrackQueue& get_queue(TrackId track_id);
@@ -171,11 +181,14 @@ class EgressQueue {
   StripeBatch batch_;
   std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
   bool has_slice_ended_ = false;
+  bool is_sender_backlogged_ = false;        // Since the queue was last empty.
   std::optional<TimePoint> slice_end_time_;  // Set with the first full batch of send_stripes.
   TimePoint yield_time_;                     // When the previous time slice ended.
   CoalescingController coalescing_;
+  bool is_shedding_repairs_ = false;
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.
+  std::uint64_t feed_serial_ = 0;               // Counts the appended jobs.
   TimePoint feed_busy_time_ = infinite_future;  // Since then, feeds have taken all of the egress.
   std::optional<TimePoint> feed_wait_time_;     // When direct stripes first overtook feed_jobs_.
   std::map<TrackId, TrackQueue> queues_;
