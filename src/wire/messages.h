@@ -66,6 +66,21 @@ struct QueueTicket {
   std::uint64_t mac = 0;  // It also covers the viewer and the player.
 };
 
+struct StripeRequest {
+  SequenceNumber sequence;
+  StripeMask mask = 0;  // Zero cancels the earlier requests for this chunk.
+};
+
+// Player to edge.
+struct RepairRequest {
+  std::vector<StripeRequest> requests;
+  Bytes lease;               // Sent until the edge confirms it.
+  bool is_catch_up = false;  // The chunks precede the player's first fog stripes.
+  TrackId track_id;
+  std::uint32_t omitted_count = 0;  // Of the stripes, those that fog nodes left out on purpose.
+  Duration downlink_delay{};  // The queue of the player's link, which the answer must pass in time.
+};
+
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
   Duration send_time{};  // On the player's clock; EdgeStatus echoes it.
@@ -119,6 +134,7 @@ struct PlayerUpdate {
   std::optional<MatchId> match;              // EdgeStatus::match at the session's admission.
   std::optional<QueueTicket> queue_ticket;   // The latest, until the player is admitted.
   bool is_first_join = false;  // The player has never been admitted. The edge chooses its track.
+  std::optional<RepairRequest> repair;  // Equivalent to a separate message before this one.
 };
 
 // Why an edge does not queue a join.
@@ -183,21 +199,6 @@ struct TrackSwitch {
   SequenceNumber end_sequence;  // The first chunk of the previous track that is not played.
   bool has_gap = false;         // The previous track has stopped before the new one's keyframe.
   EdgeStatus status;            // Of the new track. Its start_sequence replaces end_sequence.
-};
-
-struct StripeRequest {
-  SequenceNumber sequence;
-  StripeMask mask = 0;  // Zero cancels the earlier requests for this chunk.
-};
-
-// Player to edge.
-struct RepairRequest {
-  std::vector<StripeRequest> requests;
-  Bytes lease;               // Sent until the edge confirms it.
-  bool is_catch_up = false;  // The chunks precede the player's first fog stripes.
-  TrackId track_id;
-  std::uint32_t omitted_count = 0;  // Of the stripes, those that fog nodes left out on purpose.
-  Duration downlink_delay{};  // The queue of the player's link, which the answer must pass in time.
 };
 
 // Edge to player: the edge will not send these chunks. A refusal is in force for retry_after.
@@ -571,6 +572,13 @@ using ControlMessage =
                  SubscriptionStatus, SiteListPage, DelayProbe, TrackSwitch, PoolReport,
                  StreamReport, ReceiptReport, ReceiptStatus, FinalReceipts, QuotaTransfer,
                  FileRequest, FilePage, LoanRequest, LoanOrder>;
+
+// Returns the RepairRequest that `message` is or carries, or nullptr.
+[[nodiscard]] inline const RepairRequest* find_repair_request(const ControlMessage& message) {
+  const auto* update = std::get_if<PlayerUpdate>(&message);
+  if (update == nullptr) return std::get_if<RepairRequest>(&message);
+  return update->repair ? &*update->repair : nullptr;
+}
 
 template <typename... Messages>
 using PointerVariant = std::variant<const Messages*...>;

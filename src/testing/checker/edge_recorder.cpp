@@ -82,6 +82,7 @@ class EdgeRecorder final : public GrantRecorder {
   void handle_message(RunTime now, NodeIndex index, const Address& address,
                       const PlayerUpdate& update) {
     service_.record_request(now, index, address);
+    if (update.repair) handle_message(now, index, address, *update.repair);
     Player& player = players_[index];
     if (player.address != address || is_forgotten(now, player.receive_time)) {
       // An admission that the edge holds through the grace period is no new one.

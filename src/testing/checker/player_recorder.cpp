@@ -507,6 +507,7 @@ class PlayerRecorder final : public SenderRecorder {
     process_->contacts.add_update(now, edge, update,
                                   process_->tracks[update.track_id].naming_times.back().second);
     process_->supply.limit_direct_stripes(now, edge, update.track_id, update.direct_mask);
+    if (update.repair) handle_message(now, edge, *update.repair);
   }
 
   void handle_message(RunTime now, NodeIndex edge, const EdgeStatus& status) {

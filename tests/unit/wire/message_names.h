@@ -31,7 +31,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        stream_name, max_rate, playback_sequence, refused_count, corrupt_count,
                        is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
-                       index_requests, match, queue_ticket, is_first_join))
+                       index_requests, match, queue_ticket, is_first_join, repair))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,

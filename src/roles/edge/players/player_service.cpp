@@ -29,13 +29,14 @@ const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate&
 
 void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
   if (!limiter_.accept_message(now, peer, message)) return;
-  if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
-    handle_update(now, peer, *update);
-  } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
+  if (const RepairRequest* repair = find_repair_request(message)) {
     if (const EdgeTrack* track = context_.tracks.find_track(repair->track_id)) {
       handle_repair_request(context_, sessions_, now, peer, *repair,
                             matches_.get_last_servable_sequence(*track));
     }
+  }
+  if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
+    handle_update(now, peer, *update);
   } else if (const auto* audit = std::get_if<AuditRequest>(&message)) {
     handle_audit_request(context_, sessions_, now, peer, *audit);
   }

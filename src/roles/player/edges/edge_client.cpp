@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
 constexpr Duration renewal_interval = 2s;
+// An earlier update would cost the edge more in further statuses than the saved datagram.
+constexpr Duration max_update_advance = renewal_interval / 4;
+constexpr Duration max_tick_interval = 150ms;
 constexpr Duration failed_edge_interval = 1500ms;
 // "Unavailable" expires, because the player may not be polling that edge. A poll renews it in time.
 constexpr Duration unavailable_duration = 2 * failed_edge_interval;
@@ -339,6 +342,7 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
   while (!batch.empty()) {
     const QueuedRepair first = batch.front();
     EdgeConnection& edge = edges_[first.edge_index];
+    const std::size_t max_count = edge.get_path().get_message_limit() / max_request_size;
     RepairRequest message{
         .is_catch_up = first.is_catch_up,
         .omitted_count = timeline_.get_fog().take_omitted_count(),
@@ -347,7 +351,7 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
                                             : queue_weight * downlink_delay_};
     std::erase_if(batch, [&](const QueuedRepair& queued) {
       if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
-          message.requests.size() == edge.get_path().get_message_limit() / max_request_size) {
+          message.requests.size() == max_count) {
         return false;
       }
       message.requests.push_back(queued.request);
@@ -356,7 +360,15 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
     });
     // A window already limits the requests on a narrow line, and those after a join or a switch.
     if (is_discovery_complete_ && !is_downlink_narrow()) budget_.record_request(now);
-    send_with_lease(now, edge, std::move(message), track_id);
+    // The update takes at most the other half of the message.
+    if (can_advance_update(now, edge, max_update_advance) &&
+        message.requests.size() <= max_count / 2) {
+      message.track_id = track_id;
+      edge.use_time = now;
+      send_update(now, edge, std::move(message));
+    } else {
+      send_with_lease(now, edge, std::move(message), track_id);
+    }
   }
 }
 
@@ -487,7 +499,17 @@ void EdgeClient::add_playback_report(TimePoint now, EdgeConnection& edge, Player
   update.max_delay = timeline_.get_assembler().take_max_delay();
 }
 
-void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
+bool EdgeClient::can_advance_update(TimePoint now, const EdgeConnection& edge, Duration advance) {
+  return edge.is_home && edge.is_lease_confirmed && !edge.is_awaiting_status &&
+         now + advance >= edge.next_request_time;
+}
+
+bool EdgeClient::is_update_imminent(TimePoint now) const {
+  return can_advance_update(now, edges_.get_current(), max_tick_interval);
+}
+
+void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
+                             std::optional<RepairRequest> repair) {
   PlayerUpdate update{.send_time = std::max(now.time_since_epoch(), Duration{1}),
                       .is_home = edge.is_home,
                       .lease = edge.is_lease_confirmed ? Bytes{} : lease_.get_bytes(),
@@ -536,6 +558,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   update.playback_sequence = playback_sequence_;
   if (update.needs_start)
     update.admission_sequence = timeline_.get_current().get_start().get_searched_sequence();
+  update.repair = std::move(repair);
   edge.send_request(now, update);
   if ((edge.requested_mask & ~edge.sent_mask) != 0) edge.growth_time = now;
   edge.sent_mask = edge.requested_mask;

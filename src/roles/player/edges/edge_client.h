@@ -96,6 +96,8 @@ class EdgeClient {
   [[nodiscard]] EdgeSet& get_edges() const { return edges_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
   [[nodiscard]] const RequestBudget& get_budget() const { return budget_; }
+  // True if this may be the last tick before an update that can carry a request to the home edge.
+  [[nodiscard]] bool is_update_imminent(TimePoint now) const;
   // A request that is due by this time must leave in this tick.
   [[nodiscard]] TimePoint get_request_horizon(TimePoint now) const {
     return edges_.get_request_horizon(now) + budget_.get_batch_delay(now);
@@ -121,7 +123,10 @@ class EdgeClient {
   void close_if_idle(TimePoint now, EdgeConnection& edge);
   // Adds the chunk counts and the delay that no update has had, and repeats unanswered counts.
   void add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update);
-  void send_update(TimePoint now, EdgeConnection& edge);
+  // True if the periodic update to `edge` is due within `advance`, and could leave now instead.
+  [[nodiscard]] static bool can_advance_update(TimePoint now, const EdgeConnection& edge,
+                                               Duration advance);
+  void send_update(TimePoint now, EdgeConnection& edge, std::optional<RepairRequest> repair = {});
 
   const PlayerConfig& config_;
   SiteSelector& sites_;

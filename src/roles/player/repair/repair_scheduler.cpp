@@ -46,7 +46,7 @@ bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& plan
 }
 
 void RepairScheduler::send_requests(TimePoint now) {
-  if (!client_.get_budget().has_token(now) &&
+  if (!client_.get_budget().has_token(now) && !client_.is_update_imminent(now) &&
       std::ranges::all_of(plan_, std::bind_front(&RepairScheduler::can_defer_request, this, now))) {
     plan_.clear();
   }

@@ -117,7 +117,7 @@ TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSendsOtherChunks) {
   std::map<TestNode*, StripeMask> requested_masks;
   for (TestNode* edge : cluster.get_edges()) {
     edge->observe_message = [&, edge](const ControlMessage& message) {
-      if (const auto* repair = std::get_if<RepairRequest>(&message)) {
+      if (const auto* repair = find_repair_request(message)) {
         for (const StripeRequest& request : repair->requests)
           requested_masks[edge] |= request.sequence == lost_sequence ? request.mask : 0;
       }

@@ -45,7 +45,7 @@ TEST_F(DeadlineTest, RequestsUnannouncedChunksByNumberOnceFromEachOfTwoEdges) {
   const SequenceNumber unannounced_sequence{player.last_sequence.value + 4};
   std::ptrdiff_t request_count = 0;
   player.observe_message = [&](const ControlMessage& message) {
-    if (const auto* repair = std::get_if<RepairRequest>(&message))
+    if (const auto* repair = find_repair_request(message))
       request_count +=
           std::ranges::count(repair->requests, unannounced_sequence, &StripeRequest::sequence);
   };
@@ -60,7 +60,7 @@ TEST_F(DeadlineTest, RequestsNoUnannouncedChunksWhileTheOriginIsDown) {
   cluster.get_nodes().front().is_frozen = true;
   int request_count = 0;
   player.observe_message = [&](const ControlMessage& message) {
-    request_count += std::holds_alternative<RepairRequest>(message) ? 1 : 0;
+    request_count += find_repair_request(message) != nullptr ? 1 : 0;
   };
   cluster.run_for(4s);
   EXPECT_EQ(request_count, 0);

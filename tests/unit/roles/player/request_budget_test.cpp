@@ -58,7 +58,7 @@ struct BatchedRepairTest : testing::Test {
     TestNode& player = cluster.emplace(settings, 100, 0, 2).add_player(/*is_edge_only=*/true);
     cluster->run_for(6s);
     player.observe_message = [this](const ControlMessage& message) {
-      request_count += std::holds_alternative<RepairRequest>(message) ? 1 : 0;
+      request_count += find_repair_request(message) != nullptr ? 1 : 0;
     };
     return player;
   }
@@ -77,6 +77,22 @@ TEST_F(BatchedRepairTest, LossesOfSeveralChunksShareADatagramWithoutASkip) {
   player.filter_datagram = drop_stripe_of_every_third_chunk;
   cluster->run_for(20s);
   EXPECT_LE(request_count, 25);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_LT(player.max_delay, 1200ms);
+}
+
+TEST_F(BatchedRepairTest, PeriodicUpdatesCarryRequests) {
+  TestNode& player = add_playing_player({});
+  player.filter_datagram = drop_stripe_of_every_third_chunk;
+  int datagram_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* update = std::get_if<PlayerUpdate>(&message);
+    request_count += update != nullptr && update->repair ? 1 : 0;
+    datagram_count += update != nullptr || std::holds_alternative<RepairRequest>(message) ? 1 : 0;
+  };
+  cluster->run_for(20s);
+  EXPECT_GE(request_count, 8);
+  EXPECT_LE(datagram_count, 28);
   EXPECT_EQ(player.skipped_count, 0);
   EXPECT_LT(player.max_delay, 1200ms);
 }

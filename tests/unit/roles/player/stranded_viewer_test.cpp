@@ -220,7 +220,7 @@ TEST(StrandedViewerTest, DeclinesAnOldKeyframeAgainForALaterRequest) {
   std::set<SequenceNumber> requested_sequences;
   player.observe_message = [&](const ControlMessage& message) {
     if (const auto* offer = std::get_if<TrackSwitch>(&message)) offers.push_back(offer->status);
-    const auto* repair = std::get_if<RepairRequest>(&message);
+    const auto* repair = find_repair_request(message);
     if (repair == nullptr || repair->track_id != TrackId{10}) return;
     for (const StripeRequest& request : repair->requests)
       requested_sequences.insert(request.sequence);

@@ -402,7 +402,7 @@ TEST_F(TransportTest, AsksForPendingChunksOverTcpBeforeItReturnsToUdp) {
       return true;
     };
     edge->observe_message = [&](const ControlMessage& message) {
-      if (const auto* repair = std::get_if<RepairRequest>(&message))
+      if (const auto* repair = find_repair_request(message))
         request_counts[cluster.get_time()] += repair->requests.size();
     };
   }
