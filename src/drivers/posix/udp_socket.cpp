@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 #include <algorithm>
@@ -243,8 +244,9 @@ class UdpSender::Queue {
     for (Buffer& buffer : buffers_) add_message(buffer);
     for (std::size_t index = 0; index < messages_.size();) {
       const int sent_count = retry_after_icmp_error([&] {
-        return sendmmsg(descriptor_, &messages_[index],
-                        static_cast<unsigned>(messages_.size() - index), 0);
+        // On 64-bit systems, musl's sendmmsg makes a system call for each message.
+        return static_cast<int>(syscall(SYS_sendmmsg, descriptor_, &messages_[index],
+                                        static_cast<unsigned>(messages_.size() - index), 0));
       });
       if (sent_count > 0) {
         for (int count = 0; count < sent_count; ++count) {
