@@ -213,6 +213,14 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
     if (track.is_held && id != update_.track_id)
       update_.other_tracks.push_back(take_request(now, edge, track));
   }
+  update_.extensions.clear();
+  for (auto& [id, track] : tracks_.get_tracks()) {
+    if (track.is_held && edge.is_feeding &&
+        (track.secondary_count > 0 || track.start_sequence.is_set())) {
+      update_.extensions.push_back(
+          {id, track.secondary_count, std::exchange(track.start_sequence, {})});
+    }
+  }
   update_.index_requests.clear();
   for (const auto& [id, track] : tracks_.get_tracks()) {
     if (track.is_held && edge.is_feeding)
@@ -239,6 +247,11 @@ void FeedClient::set_stripe_indices(TimePoint now, const Bytes& stripe_indices) 
     if (edge.is_feeding) edge.next_request_time = now;
   }
   next_timeout_ = now;
+}
+
+void FeedClient::request_extensions(TimePoint now) {
+  next_timeout_ =
+      std::min(next_timeout_, edges_.get_current().expedite_request(now, min_repair_interval));
 }
 
 void FeedClient::request_probe(TimePoint now) {

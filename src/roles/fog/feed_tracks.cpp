@@ -39,6 +39,18 @@ void FeedTracks::update_track(TimePoint now, const TrackStatus& status) {
   track.advance_time = now;
 }
 
+bool FeedTracks::extend_feed(TrackId id, std::uint8_t secondary_count,
+                             SequenceNumber start_sequence) {
+  FeedTrack& track = tracks_.at(id);
+  const bool has_grown = secondary_count > track.secondary_count;
+  if (has_grown) track.secondary_count = secondary_count;
+  if (start_sequence.is_set() &&
+      (!track.start_sequence.is_set() || start_sequence < track.start_sequence)) {
+    track.start_sequence = start_sequence;
+  }
+  return has_grown || start_sequence.is_set();
+}
+
 bool FeedTracks::select_tracks(TimePoint now) {
   TimePoint advance_time = infinite_past;
   for (const auto& [id, track] : tracks_) advance_time = std::max(advance_time, track.advance_time);

@@ -19,6 +19,8 @@ struct FeedTrack {
   TimePoint data_time = infinite_past;     // When the highest chunk arrived.
   TimePoint advance_time = infinite_past;  // When latest_sequence last rose.
   TimePoint use_time = infinite_past;      // When it last had a subscriber.
+  std::uint8_t secondary_count = 0;        // The most that a subscriber has.
+  SequenceNumber start_sequence;  // If set, the next update asks for the chunks from it on.
   bool is_held = false;
   bool is_new = false;  // No edge has been asked for it yet.
 };
@@ -33,6 +35,8 @@ class FeedTracks {
   bool handle_status(TimePoint now, const FeedStatus& status);
   // Call regularly for each track with subscribers, and then select_tracks.
   void record_use(TimePoint now, TrackId id) { tracks_.at(id).use_time = now; }
+  // Returns true if the track's feed must grow. `start_sequence` may be unset.
+  bool extend_feed(TrackId id, std::uint8_t secondary_count, SequenceNumber start_sequence);
   // Returns true if the held tracks have changed.
   [[nodiscard]] bool select_tracks(TimePoint now);
 

@@ -68,6 +68,7 @@ class FogNodeImpl final : public FogNode {
       if (const auto request = table_.handle_update(now, source, datagram, find_start)) {
         forwarder_.add_retransmissions(now, *request);
       }
+      if (const std::optional<Backfill> backfill = table_.take_backfill()) send_backfill(*backfill);
       if (tracks_.get_tracks().size() > 1) update_feed();  // A player may have switched.
       report_free_slots();
     } else if (const auto feed = feed_.handle_datagram(now, source, datagram)) {
@@ -310,13 +311,23 @@ class FogNodeImpl final : public FogNode {
   void update_stripe_indices() {
     held_indices_.clear();
     if (!is_paused_) held_indices_ = registration_.get_stripe_indices();
+    for (auto& [id, track] : tracks_.get_tracks()) track.secondary_count = 0;
     for (const Subscriber& subscriber : table_.get_subscribers()) {
+      if (subscriber.is_served() && subscriber.secondary_count > 0)
+        tracks_.extend_feed(subscriber.track_id, subscriber.secondary_count, {});
       if ((subscriber.is_served() || subscriber.state == SubscriberState::held) &&
           std::ranges::find(held_indices_, subscriber.stripe_index) == held_indices_.end()) {
         held_indices_.push_back(subscriber.stripe_index);
       }
     }
     update_feed();
+  }
+
+  void send_backfill(const Backfill& backfill) {
+    const Subscriber& subscriber = table_.get_subscribers()[backfill.subscriber_index];
+    const SequenceNumber missing_sequence = forwarder_.add_backfill(now_, backfill);
+    if (tracks_.extend_feed(subscriber.track_id, subscriber.secondary_count, missing_sequence))
+      feed_.request_extensions(now_);
   }
 
   void update_feed() {

@@ -8,6 +8,7 @@ namespace fogrelay::fog {
 namespace {
 
 constexpr std::size_t max_stored_count = 4096;
+constexpr std::uint64_t max_backfill_count = 64;  // In chunks.
 constexpr int min_outage_count = 4;
 constexpr std::int64_t live_priority_spacing = 5;  // In chunk intervals.
 constexpr double spare_burst_seconds = 0.5;
@@ -63,7 +64,7 @@ void Forwarder::add_stripe(TimePoint now, const Stripe& stripe) {
   std::vector<Subscriber>& subscribers = table_.get_subscribers();
   const auto is_receiver = [&](const Subscriber& subscriber) {
     return subscriber.is_served() && subscriber.track_id == track_id &&
-           subscriber.stripe_index == stripe.header.stripe_index;
+           subscriber.receives_stripe(stripe.header.stripe_index);
   };
   const std::size_t size = std::ranges::count_if(subscribers, is_receiver) * stripe.data.size();
   // Edges may have replaced a late stripe, so a full node sends it only on request.
@@ -105,9 +106,42 @@ void Forwarder::add_retransmissions(TimePoint now, const RetransmitRequest& requ
   }
 }
 
+SequenceNumber Forwarder::add_backfill(TimePoint now, const Backfill& backfill) {
+  Subscriber& subscriber = table_.get_subscribers()[backfill.subscriber_index];
+  const FeedTrack& track = *tracks_.find_track(subscriber.track_id);
+  if (!backfill.start_sequence.is_set() ||
+      track.latest_sequence.value - backfill.start_sequence.value >= max_backfill_count) {
+    return {};
+  }
+  SequenceNumber missing_sequence;
+  for (auto sequence = backfill.start_sequence; sequence <= track.latest_sequence;
+       ++sequence.value) {
+    for (auto position = backfill.first_position; position <= subscriber.secondary_count;
+         ++position) {
+      const std::uint8_t index = get_secondary_index(subscriber.stripe_index, position);
+      const StoredStripe* stripe = find_stripe(track.id, sequence, index);
+      if (stripe != nullptr && stripe->queued_size &&
+          backfill.subscriber_index >= stripe->next_subscriber_index) {
+        continue;
+      }
+      if (!charge_retransmission(now, subscriber, table_.get_usage().get_size(track)))
+        return missing_sequence;
+      if (stripe != nullptr) {
+        retransmissions_.push_back({sequence, backfill.subscriber_index, index});
+        std::ranges::push_heap(retransmissions_, std::greater{}, &Retransmission::sequence);
+        next_timeout_ = std::min(next_timeout_, now);
+      } else if (!missing_sequence.is_set() &&
+                 (position > 0 || !track.is_held || sequence < track.gaps.get_highest_sequence())) {
+        missing_sequence = sequence;
+      }
+    }
+  }
+  return missing_sequence;
+}
+
 // A subscriber can draw the longest backlog at once. In the long run it gets a quarter more than
 // its stripe from spare upload, and otherwise only as much as drains.
-bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber) {
+bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber, double slot_share) {
   const Duration max_backlog = get_discard_backlog(settings_);
   const TimePoint allowed_time = std::max(
       subscriber.retransmit_time, now - scale_duration(max_backlog, 1 / backlog_drain_ratio));
@@ -115,7 +149,8 @@ bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber) {
   const bool is_spare = spare_bucket_.try_consume_tokens(now, static_cast<double>(stripe_size_));
   const Duration chunk_interval = tracks_.find_track(subscriber.track_id)->chunk_interval;
   subscriber.retransmit_time =
-      allowed_time + scale_duration(chunk_interval, is_spare ? 4 : 1 / backlog_drain_ratio);
+      allowed_time +
+      scale_duration(chunk_interval, slot_share * (is_spare ? 4 : 1 / backlog_drain_ratio));
   return true;
 }
 
@@ -139,11 +174,11 @@ bool Forwarder::send_retransmissions() {
   for (; !retransmissions_.empty(); retransmissions_.pop_back()) {
     const Retransmission& oldest = retransmissions_.front();
     Subscriber& subscriber = table_.get_subscribers()[oldest.subscriber_index];
-    const StoredStripe* stripe =
-        find_stripe(subscriber.track_id, oldest.sequence, subscriber.stripe_index);
-    if (stripe != nullptr && subscriber.is_served()) {
+    const std::uint8_t index = oldest.backfill_index.value_or(subscriber.stripe_index);
+    const StoredStripe* stripe = find_stripe(subscriber.track_id, oldest.sequence, index);
+    if (stripe != nullptr && subscriber.is_served() && subscriber.receives_stripe(index)) {
       StripeHeader header = stripe->header;
-      header.is_repair = true;
+      header.is_repair = !oldest.backfill_index;
       if (!send_to_subscriber(subscriber, header, stripe->data)) return false;
       ++retransmitted_count_;
     }
@@ -178,7 +213,7 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   for (std::size_t& index = stripe.next_subscriber_index; index < subscribers.size(); ++index) {
     Subscriber& subscriber = subscribers[index];
     if (!subscriber.is_served() || subscriber.track_id != header.track_id ||
-        subscriber.stripe_index != header.stripe_index ||
+        !subscriber.receives_stripe(header.stripe_index) ||
         header.sequence < subscriber.first_sequence) {
       continue;
     }

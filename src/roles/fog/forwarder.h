@@ -23,6 +23,9 @@ class Forwarder {
   void set_uplink_delay(Duration delay) { uplink_delay_ = delay; }
   void add_stripe(TimePoint now, const Stripe& stripe);
   void add_retransmissions(TimePoint now, const RetransmitRequest& request);
+  // Queues the stripes that the subscriber has missed. Returns the first chunk up to the track's
+  // latest one of which the node lacks a stripe, or an unset number.
+  [[nodiscard]] SequenceNumber add_backfill(TimePoint now, const Backfill& backfill);
   // Sends what the upload limit allows.
   void send_stripes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
@@ -49,10 +52,12 @@ class Forwarder {
   struct Retransmission {
     SequenceNumber sequence;
     std::size_t subscriber_index = 0;
+    std::optional<std::uint8_t> backfill_index;  // Of the stripe, if it is the first transmission.
   };
   [[nodiscard]] const StoredStripe* find_stripe(TrackId track_id, SequenceNumber sequence,
                                                 std::uint8_t index) const;
-  [[nodiscard]] bool charge_retransmission(TimePoint now, Subscriber& subscriber);
+  [[nodiscard]] bool charge_retransmission(TimePoint now, Subscriber& subscriber,
+                                           double slot_share = 1);
   // How long the queued stripes and retransmissions take to send.
   [[nodiscard]] Duration get_backlog() const;
   // Each returns false if the upload limit stopped it.

@@ -31,7 +31,10 @@ void StripeStaggerer::handle_timeout(TimePoint now) {
 
 Duration StripeStaggerer::get_delay(const StripeHeader& header) const {
   if (header.is_repair || tracks_.get_tracks().size() == 1) return 0us;
-  const Duration interval = tracks_.get_tracks().at(header.track_id).chunk_interval;
+  const FeedTrack& track = tracks_.get_tracks().at(header.track_id);
+  // A backfill is late already, and a player expects a secondary stripe with its primary one.
+  if (header.sequence < track.gaps.get_highest_sequence() || track.secondary_count > 0) return 0us;
+  const Duration interval = track.chunk_interval;
   const double phase = std::fmod(header.stripe_index * std::numbers::phi, 1.0);
   return scale_duration(std::max(0us, interval - max_burst_duration), phase * spread_share);
 }

@@ -53,6 +53,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
         .stripe_index = update->ticket->stripe_index,
         .session_id = update->session_id,
         .track_id = update->ticket->track_id,
+        .holder_id = update->ticket->holder_id,
         .key = *key,
         .first_sequence = is_live ? find_start(*track) : SequenceNumber{},
         .counter = packet->counter,
@@ -64,6 +65,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     } else if (source == *update->ticket_address ||  // The scheduler has validated that address.
                subscriber.path.is_validated() ||
                validate_address(source, *key, *update, datagram.size())) {
+      remove_replaced_subscriber(now, subscriber);
       add_subscriber(now, packet->id, subscriber, *update);
     }
     return std::nullopt;
@@ -108,7 +110,9 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   subscriber.is_unreported = update->is_unreported;
   subscriber.state = SubscriberState::active;
   count_subscriber(subscriber, 1);
-  if (update->ticket || offer) send_status(subscriber, SubscriptionState::accepted, offer);
+  set_secondary_count(now, index, *update);
+  if (update->ticket || offer || update->secondary_count != subscriber.secondary_count)
+    send_status(subscriber, SubscriptionState::accepted, offer);
   if (!update->retransmit_sequence.is_set()) return std::nullopt;
   return RetransmitRequest{.subscriber_index = index,
                            .sequence = update->retransmit_sequence,
@@ -132,6 +136,7 @@ void SubscriberTable::change_track(TimePoint now, Subscriber& subscriber,
   successor.track_id = track->id;
   successor.first_sequence = find_start(*track);
   successor.omitted_sequence = {};
+  successor.secondary_count = 0;
   add_subscriber(now, id, successor, update);
 }
 
@@ -150,7 +155,7 @@ void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, do
 }
 
 bool SubscriberTable::try_restore_slot(Subscriber& subscriber) {
-  const double size = usage_.get_size(*tracks_.find_track(subscriber.track_id));
+  const double size = get_stripe_size(subscriber) * (1 + subscriber.secondary_count);
   if (usage_.get_load(&SubscriptionCounts::needed) + size > slot_count_ + load_tolerance)
     return false;
   set_state(subscriber, SubscriberState::active);
@@ -224,9 +229,9 @@ void SubscriberTable::remove_expired(TimePoint now, std::uint32_t uplink_slot_co
   }
 }
 
-void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber,
+void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id, Subscriber subscriber,
                                      const SubscriptionUpdate& update) {
-  const double size = usage_.get_size(*tracks_.find_track(subscriber.track_id));
+  const double size = get_stripe_size(subscriber);
   const double kept_load =
       usage_.get_load(&SubscriptionCounts::needed) +
       (subscriber.is_revocable ? usage_.get_load(&SubscriptionCounts::revocable) : 0);
@@ -235,19 +240,57 @@ void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id, const Subs
     receipts_.end_subscription(now, id);
     return send_status(subscriber, SubscriptionState::refused);
   }
-  send_status(subscriber, SubscriptionState::accepted, receipts_.handle_update(now, id, update));
+  if (update.start_sequence.is_set())
+    subscriber.first_sequence = std::min(subscriber.first_sequence, update.start_sequence);
   check_invariant(!has_debt_before(subscriber.admission_time),
                   "a fog node accepts no player that was admitted during one of its debts");
   auto unused = std::ranges::find(subscribers_, SubscriberState::unused, &Subscriber::state);
   if (unused == subscribers_.end()) unused = subscribers_.emplace(unused);
   *unused = subscriber;
-  indices_.emplace(id, unused - subscribers_.begin());
+  const auto index = static_cast<std::size_t>(unused - subscribers_.begin());
+  indices_.emplace(id, index);
   count_subscriber(subscriber, 1);
+  set_secondary_count(now, index, update);
+  if (update.start_sequence.is_set()) backfill_ = {index, update.start_sequence};
+  send_status(*unused, SubscriptionState::accepted, receipts_.handle_update(now, id, update));
+}
+
+void SubscriberTable::set_secondary_count(TimePoint now, std::size_t index,
+                                          const SubscriptionUpdate& update) {
+  Subscriber& subscriber = subscribers_[index];
+  if (update.secondary_count == subscriber.secondary_count) return;
+  const std::uint8_t count = std::min(update.secondary_count, get_secondary_limit(subscriber));
+  if (count > subscriber.secondary_count)
+    backfill_ = {index, update.start_sequence, 1U + subscriber.secondary_count};
+  count_subscriber(subscriber, -1);
+  subscriber.secondary_count = count;
+  count_subscriber(subscriber, 1);
+  free_slots(now, 0);
+}
+
+std::uint8_t SubscriberTable::get_secondary_limit(const Subscriber& subscriber) const {
+  if (subscriber.is_revocable) return 0;
+  const double size = get_stripe_size(subscriber);
+  const double free_size = slot_count_ - usage_.get_load(&SubscriptionCounts::needed);
+  const double count =
+      std::min(1 / size - 1, subscriber.secondary_count + std::max(0.0, free_size) / size);
+  return static_cast<std::uint8_t>(std::clamp<double>(count, 0, max_secondary_count));
 }
 
 void SubscriberTable::remove_subscriber(TimePoint now, Subscriber& subscriber) {
   receipts_.end_subscription(now, derive_subscription_id(subscriber.key));
   release_slot(now, subscriber);
+}
+
+void SubscriberTable::remove_replaced_subscriber(TimePoint now, const Subscriber& successor) {
+  if (successor.holder_id == 0) return;
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.state != SubscriberState::unused &&
+        subscriber.holder_id == successor.holder_id &&
+        subscriber.stripe_index == successor.stripe_index) {
+      remove_subscriber(now, subscriber);
+    }
+  }
 }
 
 void SubscriberTable::release_slot(TimePoint now, Subscriber& subscriber) {
@@ -271,6 +314,7 @@ void SubscriberTable::set_state(Subscriber& subscriber, SubscriberState state) {
 
 void SubscriberTable::count_subscriber(const Subscriber& subscriber, int change) {
   SubscriptionCounts& counts = usage_.get_counts(subscriber.track_id);
+  change *= 1 + subscriber.secondary_count;
   if (subscriber.is_served()) counts.served += change;
   if (subscriber.state == SubscriberState::ending) counts.ending += change;
   if (subscriber.state != SubscriberState::active && subscriber.state != SubscriberState::held) {
@@ -325,7 +369,8 @@ void SubscriberTable::send_index_records(TimePoint now, Subscriber& subscriber,
                                                : SubscriptionState::accepted,
                                   .first_sequence = subscriber.first_sequence,
                                   .session_id = subscriber.session_id,
-                                  .index_records = tracks_.get_index_relay().find_records(request)};
+                                  .index_records = tracks_.get_index_relay().find_records(request),
+                                  .secondary_limit = get_secondary_limit(subscriber)};
   if (status.index_records.empty()) return;
   subscriber.index_reply_time = now;
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
@@ -336,7 +381,10 @@ void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionStat
                                   const std::optional<ReceiptOffer>& offer) {
   SubscriptionStatus status{
       .state = state, .session_id = subscriber.session_id, .receipt_offer = offer};
-  if (state == SubscriptionState::accepted) status.first_sequence = subscriber.first_sequence;
+  if (state == SubscriptionState::accepted) {
+    status.first_sequence = subscriber.first_sequence;
+    status.secondary_limit = get_secondary_limit(subscriber);
+  }
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
                            subscriber.key, subscriber.counter, encode_control_message(status));
 }

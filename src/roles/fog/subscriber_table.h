@@ -4,6 +4,7 @@
 #include <bitset>
 #include <deque>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "roles/fog/receipt_collector.h"
@@ -27,8 +28,10 @@ struct Subscriber {
   bool is_revocable = false;
   bool is_unreported = false;  // As in the last renewal.
   std::uint8_t stripe_index = 0;
+  std::uint8_t secondary_count = 0;
   std::uint8_t session_id = 0;
   TrackId track_id;
+  std::uint32_t holder_id = 0;  // As in Ticket.
   Key128 key{};
   SequenceNumber first_sequence;
   SequenceNumber
@@ -45,6 +48,12 @@ struct Subscriber {
   [[nodiscard]] auto get_request_flag(SequenceNumber sequence) {
     return request_flags[sequence.value % request_flags.size()];
   }
+  [[nodiscard]] bool receives_stripe(std::uint8_t index) const {
+    for (std::uint32_t position = 0; position <= secondary_count; ++position) {
+      if (get_secondary_index(stripe_index, position) == index) return true;
+    }
+    return false;
+  }
   [[nodiscard]] bool is_debt() const {
     return state == SubscriberState::ending || state == SubscriberState::shed;
   }
@@ -57,6 +66,13 @@ struct RetransmitRequest {
   std::size_t subscriber_index = 0;
   SequenceNumber sequence;
   std::uint64_t mask = 0;  // Bit n requests `sequence` + n.
+};
+
+// The stripes that an update has added to a subscription, from `start_sequence` on.
+struct Backfill {
+  std::size_t subscriber_index = 0;
+  SequenceNumber start_sequence;
+  std::uint32_t first_position = 0;  // As in get_secondary_index.
 };
 
 // A subscriber that loses a needed slot is a debt, until it gets the slot back, confirms a
@@ -75,6 +91,8 @@ class SubscriberTable {
   [[nodiscard]] std::optional<RetransmitRequest> handle_update(TimePoint now, const Address& source,
                                                                ByteView datagram,
                                                                const StartFinder& find_start);
+  // Of the last call of handle_update.
+  [[nodiscard]] std::optional<Backfill> take_backfill() { return std::exchange(backfill_, {}); }
   // Asks needed subscribers beyond `max_load`, in slots, to find a replacement. The others keep
   // their slots, also beyond `slot_count`, which limits only redundancy and new subscribers. If
   // slots return, those that have found no replacement stay.
@@ -112,13 +130,23 @@ class SubscriberTable {
   // True if the edges would have replaced the slot of a debt by now, whatever its player says.
   [[nodiscard]] bool is_debt_refuted(TimePoint now, const Subscriber& subscriber) const;
   void hand_over_excess(TimePoint now, double max_load);
-  void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber,
+  void add_subscriber(TimePoint now, std::uint64_t id, Subscriber subscriber,
                       const SubscriptionUpdate& update);
+  // Grants as many of the requested secondary stripes as fit.
+  void set_secondary_count(TimePoint now, std::size_t index, const SubscriptionUpdate& update);
+  // The secondary stripes that fit both one slot and the free slots. `subscriber` must be counted.
+  [[nodiscard]] std::uint8_t get_secondary_limit(const Subscriber& subscriber) const;
+  // In slots.
+  [[nodiscard]] double get_stripe_size(const Subscriber& subscriber) const {
+    return usage_.get_size(*tracks_.find_track(subscriber.track_id));
+  }
   // Replaces the subscription by one to the track that `update` names, or ends it if that does not
   // fit. `update` must have a ticket.
   void change_track(TimePoint now, Subscriber& subscriber, const SubscriptionUpdate& update,
                     const StartFinder& find_start);
   void remove_subscriber(TimePoint now, Subscriber& subscriber);
+  // Removes the subscriber that has the holder id and the stripe of `successor`, if there is one.
+  void remove_replaced_subscriber(TimePoint now, const Subscriber& successor);
   // Like remove_subscriber, but the subscription keeps its receipt serial.
   void release_slot(TimePoint now, Subscriber& subscriber);
   [[nodiscard]] bool has_debt_before(TimePoint time) const;
@@ -144,6 +172,7 @@ class SubscriberTable {
   std::unordered_map<std::uint64_t, std::size_t> indices_;
   std::deque<std::pair<TimePoint, std::uint64_t>> ended_ids_;  // Their tickets are spent.
   std::uint32_t slot_count_ = 0;
+  std::optional<Backfill> backfill_;
   SlotUsage usage_{tracks_};
 };
 

@@ -104,7 +104,7 @@ class PlayerImpl final : public Session {
     timeline_.run_tick(now);
     if (lease_.is_active())
       LinkProber{settings_, timeline_, client_, link_}.run_tick(now, switcher_.is_lowering());
-    if (switcher_.run_tick(now)) start_track();
+    if (switcher_.run_tick(now)) start_track(now);
     if (!lease_.is_active()) {
       if (report_time_ && now >= *report_time_ + report_interval_) send_report(now);
       next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
@@ -347,10 +347,14 @@ class PlayerImpl final : public Session {
                                   min_fog_batch_size, data_stripe_count));
   }
 
-  void start_track() {
+  void start_track(TimePoint now) {
     schedulers_.restart_search();
     catch_up_end_time_.reset();
     notice_skipped_count_ = 0;
+    if (!switcher_.has_stepped_down()) return;
+    // The first chunks are nearly due, so the player waits for no scheduler.
+    client_.complete_discovery(now);
+    catch_up_end_time_ = infinite_past;
   }
 
   void restart_join(TimePoint now) {

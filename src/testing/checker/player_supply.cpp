@@ -67,11 +67,15 @@ void PlayerSupply::limit_direct_stripes(RunTime now, NodeIndex edge, TrackId tra
 
 void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
                                            const SubscriptionUpdate& update) {
+  const auto known =
+      std::ranges::find(subscriptions_, update.session_id, &Subscription::session_id);
+  if (known != subscriptions_.end() && known->fog == fog &&
+      std::exchange(known->secondary_count, update.secondary_count) < update.secondary_count) {
+    check_restoration(now);
+  }
   if (!update.ticket && !update.is_leaving) return;
   const bool was_live = live_sessions_[update.session_id];
   live_sessions_[update.session_id] = false;
-  const auto known =
-      std::ranges::find(subscriptions_, update.session_id, &Subscription::session_id);
   if (known != subscriptions_.end()) {
     if (update.ticket && known->fog == fog && known->serial == update.ticket->serial) {
       known->is_silent |= was_live;
@@ -94,8 +98,8 @@ void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
     }
     session_tickets_[update.session_id] = {fog, update.ticket->track_id,
                                            update.ticket->stripe_index};
-    subscriptions_.push_back(
-        {fog, update.ticket->serial, update.session_id, update.ticket->stripe_index});
+    subscriptions_.push_back({fog, update.ticket->serial, update.session_id,
+                              update.ticket->stripe_index, update.secondary_count});
   }
 }
 
@@ -107,6 +111,7 @@ void PlayerSupply::add_subscription_status(RunTime now, NodeIndex fog,
       status.state == SubscriptionState::challenged) {
     return;
   }
+  known->secondary_limit = status.secondary_limit;
   if (status.state != SubscriptionState::accepted) {
     if (known->is_accepted && !known->has_ended) shortage_end_time_ = never;
     end_subscription(now, *known);
@@ -173,7 +178,10 @@ void PlayerSupply::check_restoration(RunTime now) {
   }
   for (const Subscription& source : subscriptions_) {
     if (!source.has_ended && live_sessions_[source.session_id] && is_reachable(source.fog)) {
-      stripes[get_subscription_track(source.session_id)][source.stripe_index] = true;
+      StripeIndexSet& indices = stripes[get_subscription_track(source.session_id)];
+      const std::uint32_t count = std::min(source.secondary_count, source.secondary_limit);
+      for (std::uint32_t position = 0; position <= count; ++position)
+        indices.set(get_secondary_index(source.stripe_index, position));
     }
   }
   if (std::ranges::all_of(

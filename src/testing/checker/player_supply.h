@@ -30,7 +30,11 @@ class PlayerSupply {
   // False for a stripe that `fog` sends to an earlier process on the same node.
   [[nodiscard]] bool has_subscribed(NodeIndex fog, const StripeHeader& header) const {
     const SessionTicket& ticket = session_tickets_[header.session_id];
-    return ticket.fog == fog && ticket.stripe_index == header.stripe_index;
+    for (std::uint32_t position = 0; position <= max_secondary_count; ++position) {
+      if (get_secondary_index(ticket.stripe_index, position) == header.stripe_index)
+        return ticket.fog == fog;
+    }
+    return false;
   }
   // The subscriptions so far belong to another account or match.
   void discard_tickets() { session_tickets_ = {}; }
@@ -66,6 +70,8 @@ class PlayerSupply {
     std::uint32_t serial = 0;
     std::uint8_t session_id = 0;
     std::uint8_t stripe_index = 0;
+    std::uint8_t secondary_count = 0;  // Requested.
+    std::uint8_t secondary_limit = 0;
     bool is_accepted = false;
     bool has_ended = false;
     bool is_silent = false;            // It was live, and the player has repeated its ticket since.

@@ -34,13 +34,17 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   feed.needed_count = std::min(update.needed_count, feed.slot_count);
   feed.unreported_count = std::min(update.unreported_count, feed.needed_count);
   const std::vector<TrackFeed> tracks = list_tracks(update);
+  const Bytes stripe_indices = tracks.empty() ? Bytes{} : update.stripe_indices;
   const bool has_room =
-      update_feed(peer, feed, tracks.empty() ? Bytes{} : update.stripe_indices, tracks);
+      update_feed(peer, feed, stripe_indices, tracks, update.extensions) ||
+      (!update.extensions.empty() && update_feed(peer, feed, stripe_indices, tracks, {}));
   FeedStatus status = make_status(now, update, has_room);
   add_index_updates(context_, peer, update.index_requests, status);
   context_.send_message(peer, status);
-  if (std::ranges::equal(feed.stripe_indices, update.stripe_indices))
-    resend_chunks(now, peer, feed, tracks);
+  if (!std::ranges::equal(feed.stripe_indices, update.stripe_indices)) return;
+  resend_chunks(now, peer, feed, tracks);
+  for (const FeedExtension& extension : update.extensions)
+    send_backfill(now, peer, feed, extension);
 }
 
 std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const {
@@ -57,12 +61,18 @@ std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const 
 }
 
 bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_indices,
-                              const std::vector<TrackFeed>& tracks) {
+                              const std::vector<TrackFeed>& tracks,
+                              std::span<const FeedExtension> extensions) {
   Ledger& ledger = context_.ledger;
   const auto stripe_count = static_cast<std::uint32_t>(stripe_indices.size());
   std::vector<Usage> usages(std::max(tracks.size(), feed.reservations.size()));
   std::ranges::transform(tracks, usages.begin(), [&](const TrackFeed& track) {
-    return Usage{track.track_id, context_.get_weight(peer), {.feed = stripe_count}};
+    const auto extension = std::ranges::find(extensions, track.track_id, &FeedExtension::track_id);
+    const std::uint32_t secondary_count =
+        extension == extensions.end() ? 0
+                                      : std::min(extension->secondary_count, max_secondary_count);
+    return Usage{
+        track.track_id, context_.get_weight(peer), {.feed = stripe_count * (1 + secondary_count)}};
   });
   const std::size_t previous_count = feed.reservations.size();
   feed.reservations.resize(usages.size());
@@ -71,6 +81,7 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
   if (!is_reserved) return false;
   feed.stripe_indices.assign(stripe_indices.begin(), stripe_indices.end());
+  feed.has_extensions = !extensions.empty();
   feed.track_ids.resize(tracks.size());
   std::ranges::transform(tracks, feed.track_ids.begin(), &TrackFeed::track_id);
   Usage supply{context_.tracks.get_largest_track().id, context_.get_weight(peer)};
@@ -161,9 +172,34 @@ void FeedService::push_chunk(const ChunkHeader& header) {
       context_.queue.prefetch_peer(next_peer);
     }
     const auto& [peer, feed] = *entry;
-    if (std::ranges::count(feed->track_ids, header.track_id) == 0) continue;
-    context_.queue.add_feed(peer, {header.track_id, header.sequence},
-                            {feed->stripe_indices.data(), feed->stripe_indices.size()}, false);
+    if (std::ranges::count(feed->track_ids, header.track_id) > 0)
+      add_chunk(peer, *feed, {header.track_id, header.sequence});
+  }
+}
+
+void FeedService::add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id) {
+  const std::size_t width = feed.stripe_indices.size();
+  context_.queue.add_feed(peer, chunk_id, {feed.stripe_indices.data(), width}, false);
+  if (!feed.has_extensions) return;
+  const auto track = std::ranges::find(feed.track_ids, chunk_id.track_id);
+  const Usage& usage =
+      feed.reservations[static_cast<std::size_t>(track - feed.track_ids.begin())].get_usage();
+  for (std::size_t offset = width; offset < usage.stripe_counts.feed; ++offset) {
+    const std::uint8_t index = get_secondary_index(feed.stripe_indices[offset % width],
+                                                   static_cast<std::uint32_t>(offset / width));
+    context_.queue.add_feed(peer, chunk_id, {&index, 1}, false);
+  }
+}
+
+void FeedService::send_backfill(TimePoint now, PeerIndex peer, Feed& feed,
+                                const FeedExtension& extension) {
+  if (!extension.start_sequence.is_set() ||
+      std::ranges::count(feed.track_ids, extension.track_id) == 0)
+    return;
+  const auto& chunks = context_.tracks.find_track(extension.track_id)->store.get_chunks();
+  for (auto entry = chunks.lower_bound(extension.start_sequence);
+       entry != chunks.end() && feed.repair_bucket.try_consume_tokens(now, 1); ++entry) {
+    add_chunk(peer, feed, {extension.track_id, entry->first});
   }
 }
 

@@ -34,6 +34,7 @@ class FeedService {
   struct Feed {
     boost::container::small_vector<std::uint8_t, 8> stripe_indices;
     boost::container::small_vector<TrackId, 4> track_ids;
+    bool has_extensions = false;
     std::vector<Reservation> reservations;  // One for each track.
     std::uint32_t slot_count = 0;
     std::uint32_t unreported_count = 0;
@@ -47,7 +48,11 @@ class FeedService {
   [[nodiscard]] std::vector<TrackFeed> list_tracks(const FeedUpdate& update) const;
   // Returns false if the edge has no room for the feed. An increase then has no effect.
   [[nodiscard]] bool update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_indices,
-                                 const std::vector<TrackFeed>& tracks);
+                                 const std::vector<TrackFeed>& tracks,
+                                 std::span<const FeedExtension> extensions);
+  // Queues the stripes of `chunk_id` that `feed` has reserved.
+  void add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id);
+  void send_backfill(TimePoint now, PeerIndex peer, Feed& feed, const FeedExtension& extension);
   [[nodiscard]] FeedStatus make_status(TimePoint now, const FeedUpdate& update,
                                        bool has_room) const;
   void resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,

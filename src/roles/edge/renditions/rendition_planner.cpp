@@ -21,6 +21,8 @@ constexpr double in_place_edge_share = 0.3;
 constexpr double min_idle_fog_share = 0.03;
 constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
+// An edge that could replace this share of its players' fog stripes needs no keyframe hold.
+constexpr double max_replaced_fog_share = 0.5;
 // These are shares of the reserve.
 constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
 constexpr double min_cut_share = 0.25;
@@ -161,6 +163,10 @@ ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
 // A revocation needs nothing but a keyframe, so no state of the edge blocks it.
 void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (context_.tracks.get_tracks().size() == 1) return;
+  const Ledger& ledger = context_.ledger;
+  context_.should_hold_keyframes =
+      !context_.settings.low_delay &&
+      ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
   Audience audience = estimate_audience();
   // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
   const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);

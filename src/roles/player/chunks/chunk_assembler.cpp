@@ -169,6 +169,33 @@ void ChunkAssembler::release_chunks(TimePoint now) {
   log_.resolve_ranges(stream_);
   while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
   }
+  if (!find_held_origin_time()) return;
+  for (auto entry = chunks_.find(get_unready_sequence());
+       entry != chunks_.end() && entry->first == get_unready_sequence() && entry->second.header;
+       ++entry) {
+    record_ready_chunk(now, entry->second);
+  }
+}
+
+TimePoint ChunkAssembler::estimate_origin_time(const PendingChunk& chunk) const {
+  return std::min(stream_.get_origin_time(*chunk.header).value_or(infinite_future),
+                  chunk.known_time);
+}
+
+void ChunkAssembler::record_ready_chunk(TimePoint now, const PendingChunk& chunk) {
+  const SequenceNumber sequence = chunk.header->sequence;
+  if (sequence < unready_sequence_) return;
+  unready_sequence_ = sequence.get_next();
+  if (chunk.header->random_access_offset) ready_keyframe_sequence_ = sequence;
+  played_origin_time_ = estimate_origin_time(chunk);
+  const Duration delay = now - played_origin_time_;
+  is_near_deadline_ =
+      delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
+  // The first chunks are old by design.
+  if (static_cast<std::int64_t>(counters_.played_count) * stream_.get_chunk_interval() >
+      cluster_.settings.playout_deadline) {
+    max_delay_ = std::max(max_delay_, delay);
+  }
 }
 
 std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
@@ -176,8 +203,7 @@ std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
   const auto& [sequence, chunk] = *chunks_.begin();
   if (sequence != get_next_sequence() || !chunk.header || !chunk.header->random_access_offset)
     return std::nullopt;
-  return std::min(stream_.get_origin_time(*chunk.header).value_or(infinite_future),
-                  chunk.known_time);
+  return estimate_origin_time(chunk);
 }
 
 void ChunkAssembler::run_tick(TimePoint now) {
@@ -238,6 +264,7 @@ SequenceNumber ChunkAssembler::find_newest_span_start() const {
 void ChunkAssembler::set_start(SequenceNumber sequence) {
   check_invariant(!has_released(), "the start moves only before the first release");
   next_sequence_ = sequence;
+  unready_sequence_ = ready_keyframe_sequence_ = {};
 }
 
 SequenceNumber ChunkAssembler::find_first_unknown() const {
@@ -451,8 +478,7 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                                           : open_chunk(chunk.sealed_chunk, *key, buffer);
   if (!content) return false;
 
-  const Duration delay =
-      now - std::min(stream_.get_origin_time(header).value_or(infinite_future), chunk.known_time);
+  const Duration delay = now - estimate_origin_time(chunk);
   const std::size_t size = content->payload.size();
   const std::size_t fog_size = size * chunk.stripes.get_fog_count() / data_stripe_count;
   check_invariant(header.sequence == next_sequence_, "chunks play in sequence order");
@@ -470,14 +496,7 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                    .fog_bytes = fog_size,
                    .edge_bytes = size - fog_size,
                    .format = header.format});
-  played_origin_time_ = now - delay;
-  is_near_deadline_ =
-      delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
-  // The first chunks are old by design.
-  if (static_cast<std::int64_t>(counters_.played_count) * stream_.get_chunk_interval() >
-      cluster_.settings.playout_deadline) {
-    max_delay_ = std::max(max_delay_, delay);
-  }
+  record_ready_chunk(now, chunk);
   return true;
 }
 

@@ -82,30 +82,38 @@ class ChunkAssembler {
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
   // When the next chunk reached the origin, if it is verified, and held or paused.
   [[nodiscard]] std::optional<TimePoint> find_held_origin_time() const;
-  [[nodiscard]] bool has_pending_work() const {
-    return !chunks_.empty() || !cancellations_.empty();
+  // A chunk is ready once it has played, or only a held keyframe keeps it from playing.
+  [[nodiscard]] SequenceNumber get_unready_sequence() const {
+    return std::max(next_sequence_, unready_sequence_);
   }
-  // True if the oldest chunk lacks several stripes, none of which has been requested.
+  // True if a keyframe after the held one is ready.
+  [[nodiscard]] bool has_ready_keyframe() const {
+    return ready_keyframe_sequence_ > next_sequence_;
+  }
+  [[nodiscard]] bool has_pending_work() const {
+    return find_unready_chunk() != nullptr || !cancellations_.empty();
+  }
+  // True if the first unready chunk lacks several stripes, none of which has been requested.
   [[nodiscard]] bool is_far_from_release() const {
-    if (chunks_.empty()) return false;
-    const PendingChunk& chunk = chunks_.begin()->second;
-    return chunk.repairs.empty() && chunk.stripes.get_count() + 1 < data_stripe_count;
+    const PendingChunk* chunk = find_unready_chunk();
+    return chunk != nullptr && chunk->repairs.empty() &&
+           chunk->stripes.get_count() + 1 < data_stripe_count;
   }
   // Recent chunks suggest that the oldest one will not be complete before this time. Near the
   // deadline, where a late tick could cost a skip, there is no such estimate.
   [[nodiscard]] TimePoint get_earliest_release_time() const {
     if (is_near_deadline_ || !is_far_from_release() ||
-        chunks_.begin()->second.state != ChunkState::arriving)
+        find_unready_chunk()->state != ChunkState::arriving)
       return infinite_past;
-    return chunks_.begin()->second.reference_time + min_completion_lag_;
+    return find_unready_chunk()->reference_time + min_completion_lag_;
   }
   [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
   // How many chunks have passed their reference time.
   [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }
-  // True if the last chunk played with little time to spare.
+  // True if the last chunk became ready with little time to spare.
   [[nodiscard]] bool is_near_deadline() const { return is_near_deadline_; }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
-  // When the last played chunk reached the origin.
+  // When the last ready chunk reached the origin.
   [[nodiscard]] TimePoint get_played_origin_time() const { return played_origin_time_; }
   [[nodiscard]] const AssemblyCounters& get_counters() const { return counters_; }
   [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
@@ -117,6 +125,15 @@ class ChunkAssembler {
     TimePoint reference_time;
   };
 
+  [[nodiscard]] const PendingChunk* find_unready_chunk() const {
+    if (chunks_.empty()) return nullptr;
+    const auto entry = unready_sequence_ > next_sequence_ ? chunks_.lower_bound(unready_sequence_)
+                                                          : chunks_.begin();
+    return entry == chunks_.end() ? nullptr : &entry->second;
+  }
+  // The chunk must be verified.
+  [[nodiscard]] TimePoint estimate_origin_time(const PendingChunk& chunk) const;
+  void record_ready_chunk(TimePoint now, const PendingChunk& chunk);
   // Requires !has_released().
   void set_start(SequenceNumber sequence);
   // The first chunk from the next one on that is not known to exist.
@@ -165,6 +182,8 @@ class ChunkAssembler {
   std::vector<RepairCancellation> cancellations_;
   SequenceNumber end_sequence_{UINT64_MAX};
   SequenceNumber hold_sequence_{UINT64_MAX};
+  SequenceNumber unready_sequence_;
+  SequenceNumber ready_keyframe_sequence_;
   bool is_paused_ = false;
   bool is_suspended_ = false;
   std::optional<TimePoint> epoch_wait_time_;

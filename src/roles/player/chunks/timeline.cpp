@@ -42,7 +42,7 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
                            std::max(offer.end_sequence, get_stream().get_confirmed_sequence())};
   left_tracks_.erase(offer.status.track_id);
   get_current().set_end_sequence(now, offer.end_sequence);
-  append_segment(now, offer.status.track_id);
+  append_segment(now, offer.status.track_id, offer.status.start_sequence);
   get_assembler().set_paused(true);
   get_current().get_start().record_switch(receive_time, offer.status.start_sequence);
   get_current().handle_status(receive_time, offer.status, rtt);
@@ -53,12 +53,12 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   finish_previous(now);
 }
 
-void Timeline::append_segment(TimePoint now, TrackId track_id) {
+void Timeline::append_segment(TimePoint now, TrackId track_id, SequenceNumber start_sequence) {
   previous_ =
       std::exchange(current_, {std::make_unique<Subscription>(track_id, cluster_, hooks_, log_)});
   get_assembler().set_suspended(is_suspended_);
   get_stream().copy_clock(find_previous()->get_stream());
-  fog_.change_track(now, get_stream(), get_assembler());
+  fog_.change_track(now, get_stream(), get_assembler(), start_sequence);
   switch_time_ = start_time_ = now;
 }
 

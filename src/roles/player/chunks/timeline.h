@@ -60,7 +60,7 @@ class Timeline {
   [[nodiscard]] StreamInfo& get_stream() const { return get_current().get_stream(); }
   [[nodiscard]] ChunkAssembler& get_assembler() const { return get_current().get_assembler(); }
   [[nodiscard]] FogSources& get_fog() { return fog_; }
-  // The age of the current subscription's last played chunk, or else the time since its start.
+  // The age of the current subscription's last ready chunk, or else the time since its start.
   [[nodiscard]] Duration get_playback_delay(TimePoint now) const;
   // Of the known chunks of both subscriptions.
   [[nodiscard]] std::uint32_t count_missing_stripes() const;
@@ -94,7 +94,7 @@ class Timeline {
   };
 
   // Makes the current segment the previous one.
-  void append_segment(TimePoint now, TrackId track_id);
+  void append_segment(TimePoint now, TrackId track_id, SequenceNumber start_sequence = {});
   void finish_previous(TimePoint now);
 
   const ClusterInfo& cluster_;

@@ -1,6 +1,7 @@
 // One subscription of a player at a fog node.
 #pragma once
 
+#include "roles/player/chunks/shared_chunk.h"
 #include "roles/player/fog/receipt_counter.h"
 #include "roles/player/repair/arrival_tracker.h"
 #include "transport/subscription_packet.h"
@@ -44,6 +45,10 @@ struct FogSource {
   bool has_answered = false;  // Since its last change to suspect.
   float retransmit_credit = 1;
   SequenceNumber first_sequence;
+  SequenceNumber start_sequence;  // As in SubscriptionUpdate.
+  std::uint8_t secondary_count = 0;
+  std::uint8_t secondary_limit = max_secondary_count;  // Of the node.
+  TimePoint secondary_time;          // When the last of them was requested, or last arrived.
   SequenceNumber handover_sequence;  // Its replacement supplies only later chunks.
   StripeHeader last_header;
   TimePoint arrival_time = infinite_past;  // Of last_header.
@@ -64,11 +69,19 @@ struct FogSource {
   void send_update(TimePoint now, Network& network, SubscriptionUpdate update) {
     update.session_id = session_id;
     update.is_revocable = grant.is_revocable;
+    update.secondary_count = secondary_count;
     update.receipt = receipts.take_due_receipt(now, update.is_leaving);
     update.needs_receipt_serial = receipts.needs_serial();
     send_subscription_packet(network, grant.address, PacketType::subscription_update, grant.key,
                              ++counter, encode_control_message(update));
     update_time = now;
+  }
+  // The primary stripe and the secondary ones.
+  [[nodiscard]] StripeSet get_stripes() const {
+    StripeSet stripes;
+    for (std::uint32_t position = 0; position <= secondary_count; ++position)
+      stripes.set(get_secondary_index(grant.ticket.stripe_index, position));
+    return stripes;
   }
   [[nodiscard]] bool is_silent() const { return state >= SourceState::suspect; }
   [[nodiscard]] bool is_ending() const { return replacement != Replacement::none; }

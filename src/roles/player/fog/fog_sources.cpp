@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "roles/player/fog/secondary_stripes.h"
+
 namespace fogrelay::player {
 namespace {
 
@@ -22,6 +24,9 @@ constexpr std::uint32_t min_judged_count = 20;
 // A scheduler judges each report alone, and cannot tell a loss of 3% from none in fewer stripes.
 constexpr std::uint32_t min_reported_count = 80;
 constexpr float retransmit_recovery = 0.002F;
+// Further nodes fail during the onset of a shortage, and a low rendition reveals that only slowly.
+constexpr Duration shortage_onset_duration = 3s;
+constexpr std::size_t onset_stripe_count = 28;
 
 }  // namespace
 
@@ -47,29 +52,35 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
   // A browser's handshake comes first.
   const TimePoint connect_time =
       network_.is_connected(grant.address) ? now : now + 3 * connect_interval_;
-  start_session(now, {.is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
-                      .receipts = {receipt_signer_, grant.node_id},
-                      .state_time = connect_time,
-                      .grant = grant,
-                      .ticket_address = own_address,
-                      .scheduler_index = scheduler_index});
+  FogSource& source = start_session({.is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
+                                     .receipts = {receipt_signer_, grant.node_id},
+                                     .state_time = connect_time,
+                                     .grant = grant,
+                                     .ticket_address = own_address,
+                                     .scheduler_index = scheduler_index});
+  send_update(now, source);
   update_supply(now);
 }
 
-void FogSources::start_session(TimePoint now, FogSource source) {
+FogSource& FogSources::start_session(FogSource source) {
   do source.session_id = history_.allocate_session_id();
   while (std::ranges::count(session_ids_, source.session_id) > 0);
   source.grant.ticket.track_id = stream_->get_track_id();
   source.receiver = StripeReceiver{stream_->get_track_id()};
   session_ids_.push_back(source.session_id);
-  send_update(now, sources_.emplace_back(std::move(source)));
+  return sources_.emplace_back(std::move(source));
 }
 
 void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet) {
   const auto id = std::ranges::find(session_ids_, packet.header.session_id);
   if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
-  if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
+  // The node may have sent a secondary stripe before it learned that the player has released it.
+  std::uint32_t position = 0;
+  while (get_secondary_index(source.grant.ticket.stripe_index, position) !=
+         packet.header.stripe_index) {
+    if (++position > max_secondary_count) return;
+  }
   add_references(source);
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
@@ -77,6 +88,10 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   const auto reference_time = assembler_->add_stripe(now, *stripe, source.grant.node_id);
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
   source.receipts.add_bytes(static_cast<std::uint32_t>(stripe->data.size()));
+  if (position > 0) {
+    if (position == source.secondary_count) source.secondary_time = now;
+    return;
+  }
   source.retransmit_credit =
       std::min(max_retransmit_credit,
                source.retransmit_credit +
@@ -141,6 +156,7 @@ void FogSources::handle_status(TimePoint now, std::size_t index, const Subscript
   switch (status.state) {
     case SubscriptionState::accepted:
       source.has_answered = true;
+      source.secondary_limit = status.secondary_limit;
       if (std::exchange(source.is_handed_over, false)) source.replacement = Replacement::none;
       if (source.state != SourceState::connecting) break;
       source.rtt = now - source.update_time;
@@ -196,6 +212,30 @@ void FogSources::run_tick(TimePoint now, bool is_complete) {
   history_.repeat_leaves(now, is_complete);
   balance_redundancy(now);
   update_supply(now);
+  for (FogSource* source : update_secondary_stripes(now)) send_update(now, *source);
+}
+
+std::vector<FogSource*> FogSources::update_secondary_stripes(TimePoint now) {
+  if (!shortage_time_) return {};
+  const bool is_onset = now - *shortage_time_ < shortage_onset_duration;
+  StripeSet primary_stripes;
+  for (const FogSource& source : sources_) {
+    if (source.state == SourceState::live && source.is_healthy())
+      primary_stripes.set(source.grant.ticket.stripe_index);
+  }
+  const bool has_ended = !is_onset && primary_stripes.count() >= data_stripe_count;
+  if (has_ended) shortage_time_.reset();
+  const std::uint32_t slot_size = std::max(1U, whole_slot_size - slot_discount_);
+  const SecondaryGoal goal{
+      .stripe_count = is_onset && takes_extras_ ? onset_stripe_count : data_stripe_count + 1,
+      .max_count = static_cast<std::uint8_t>(
+          has_ended
+              ? 0
+              : std::min<std::uint32_t>(whole_slot_size / slot_size - 1, max_secondary_count)),
+      .chunk_interval = stream_->get_chunk_interval()};
+  std::vector<FogSource*> sources = plan_secondary_stripes(now, sources_, supply_.expected, goal);
+  update_supply(now);
+  return sources;
 }
 
 bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete) {
@@ -296,11 +336,12 @@ void FogSources::update_supply(TimePoint now) {
          now - source.state_time > scale_duration(connect_interval_, connect_grace_count))) {
       continue;
     }
-    if (source.corrupt_share < max_tolerated_corruption) supply_.delivering.set(index);
-    if (source.replacement != Replacement::required) supply_.tolerated.set(index);
-    if (!source.is_ending()) supply_.expected.set(index);
+    const StripeSet stripes = source.get_stripes();
+    if (source.corrupt_share < max_tolerated_corruption) supply_.delivering |= stripes;
+    if (source.replacement != Replacement::required) supply_.tolerated |= stripes;
+    if (!source.is_ending()) supply_.expected |= stripes;
     if (!source.is_ending() && is_live && (source.has_delivered || !requires_delivery_))
-      supply_.live.set(index);
+      supply_.live |= stripes;
     has_second_node |= first_node_id.value_or(source.grant.node_id) != source.grant.node_id;
     first_node_id = source.grant.node_id;
   }
@@ -321,7 +362,8 @@ void FogSources::leave_all(TimePoint now) {
   update_supply(now);
 }
 
-void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler) {
+void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler,
+                              SequenceNumber start_sequence) {
   for (FogSource& source : sources_) add_references(source);
   stream_ = &stream;
   assembler_ = &assembler;
@@ -331,16 +373,19 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
       leave_source(now, index);
       continue;
     }
-    start_session(now, {.receipts = std::exchange(source.receipts, {}),
-                        .state_time = now,
-                        .grant = source.grant,
-                        .ticket_address = source.ticket_address,
-                        .scheduler_index = source.scheduler_index,
-                        .counter = source.counter});
+    start_session({.receipts = std::exchange(source.receipts, {}),
+                   .start_sequence = start_sequence,
+                   .state_time = now,
+                   .grant = source.grant,
+                   .ticket_address = source.ticket_address,
+                   .scheduler_index = source.scheduler_index,
+                   .counter = source.counter});
     remove_source(now, index);
   }
   check_time_ = now;
   update_supply(now);
+  update_secondary_stripes(now);
+  for (FogSource& source : sources_) send_update(now, source);
 }
 
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
@@ -369,12 +414,14 @@ void FogSources::add_expected(TimePoint now, ChunkRepair& repair, TimePoint dead
                   source.tracker.get_state(now, sequence, chunk.reference_time, chunk_interval) ==
                       StripeState::expected
             : source.state == SourceState::connecting && !source.is_trial &&
-                  chunk.max_origin_time > source.state_time &&
+                  (source.start_sequence.is_set() || chunk.max_origin_time > source.state_time) &&
                   now - source.state_time < connect_interval_;
     const TimePoint turn_time = source.state == SourceState::live
                                     ? source.tracker.get_turn_time(sequence, chunk_interval)
                                     : infinite_future;
-    if (is_expected && turn_time <= deadline) expected.set(source.grant.ticket.stripe_index);
+    if (!is_expected || turn_time > deadline) continue;
+    expected.set(source.grant.ticket.stripe_index);
+    if (source.secondary_count > 0) expected |= source.get_stripes();
   }
 }
 
@@ -450,6 +497,11 @@ void FogSources::send_update(TimePoint now, FogSource& source, SubscriptionUpdat
     update.ticket_address = source.ticket_address;
     update.challenge = source.challenge;
     update.session_age = now - admission_time_.value_or(now);
+  }
+  if (source.state == SourceState::connecting) {
+    update.start_sequence = source.start_sequence;
+  } else if (source.secondary_count > 0) {
+    update.start_sequence = assembler_->get_unready_sequence();
   }
   update.is_unreported = is_unreported_;
   source.send_update(now, network_, update);

@@ -37,7 +37,11 @@ class FogSources {
   // UDP may be blocked, so run_tick repeats these leave messages.
   void leave_all(TimePoint now);
   // Asks each working fog node for the new track in place of the old one, and leaves the others.
-  void change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler);
+  // If `start_sequence` is set, the nodes send the new track from that chunk on.
+  void change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler,
+                    SequenceNumber start_sequence = {});
+  // Until the player has 20 nodes again, the others stand in as far as their slots allow.
+  void enable_secondary_stripes(TimePoint now) { shortage_time_ = now; }
   // A narrow downlink has no room for revocable stripes.
   void set_takes_extras(bool takes_extras) { takes_extras_ = takes_extras; }
   // Connection timeouts grow with the round-trip time to the home edge.
@@ -90,12 +94,14 @@ class FogSources {
   void mark_ending(FogSource& source, bool is_tolerated);
   // Returns true if the source has ended.
   [[nodiscard]] bool check_source(TimePoint now, FogSource& source, bool is_complete);
-  // Subscribes `source` to the current track, under a new session id.
-  void start_session(TimePoint now, FogSource source);
+  // Adds `source` for the current track, under a new session id. It sends nothing.
+  FogSource& start_session(FogSource source);
   void leave_source(TimePoint now, std::size_t index);
   void remove_source(TimePoint now, std::size_t index);
   void balance_redundancy(TimePoint now);
   void update_supply(TimePoint now);
+  // Returns the sources whose secondary stripes have changed.
+  std::vector<FogSource*> update_secondary_stripes(TimePoint now);
 
   Duration hold_duration_;
   Network& network_;
@@ -127,6 +133,7 @@ class FogSources {
   // release a direct stripe.
   bool requires_delivery_ = false;
   bool takes_extras_ = true;
+  std::optional<TimePoint> shortage_time_;  // Set while secondary stripes are enabled.
 };
 
 }  // namespace fogrelay::player

@@ -23,7 +23,7 @@ RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline)
   add_limit(state.ceiling, SwitchReason::ceiling);
   add_limit(state.downlink_limit, SwitchReason::slow_downlink);
   // Only the lowest rendition frees enough capacity at once for all players of a large cut.
-  if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
+  if (state.is_starved || state.is_short) add_limit(lowest_rate, SwitchReason::shortage);
   // Lateness never limits a player below its entitlement, so its edge keeps the debt.
   if (!state.is_stable || state.playback_delay + 4 * state.rtt >
                               scale_duration(playout_deadline, max_raise_delay_ratio)) {
@@ -64,7 +64,9 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
   if (!offer.has_stopped) {
     const SwitchReason reason = get_switch_reason(state, limit, offer.target_rate);
     // The present sources would not deliver the rest.
-    if (reason == SwitchReason::slow_downlink || reason == SwitchReason::shortage) return take;
+    if (reason == SwitchReason::slow_downlink ||
+        (reason == SwitchReason::shortage && !state.is_short))
+      return take;
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate
             ? limit.excludes_rate(offer.target_rate) || !state.is_stable ||

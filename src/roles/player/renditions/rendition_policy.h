@@ -13,6 +13,7 @@ struct RenditionState {
   Bitrate ceiling;         // The viewer's limit.
   Bitrate downlink_limit;  // From LinkEstimator.
   bool is_starved = false;
+  bool is_short = false;  // Edges refuse what the player lacks, but its sources may yet return.
   bool is_stable = true;  // The current track has released a chunk.
   Duration playback_delay{};
   Duration rtt{};

@@ -13,6 +13,18 @@ constexpr double max_late_offer_age_ratio = 0.75;
 constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended.
 constexpr double decline_expiry_ratio = 2;     // It outlasts an oscillation of the rate limit.
 
+// These bound the age of a keyframe that the player holds in case its sources fail.
+constexpr double max_guard_ratio = 0.6;
+constexpr double max_risk_guard_ratio = 0.8;  // While stripes are missing.
+constexpr double max_fresh_age_ratio = 0.25;  // After it, only an urgent switch replaces it.
+constexpr double step_down_age_ratio = 0.5;   // A refused player must now decide.
+// These two are of the first chunk that is not ready.
+constexpr double risk_delay_ratio = 0.3;
+constexpr double blocked_delay_ratio = 0.4;
+
+// The delay of the output must not alternate with the load of the edge.
+constexpr Duration guard_duration = 60s;
+
 // A congested link loses most answers.
 constexpr Duration congested_poll_interval = 50ms;
 constexpr Duration poll_interval = 250ms;
@@ -62,6 +74,7 @@ void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge
   if (refusal != nullptr && refusal->track_id == client_.get_track_id() &&
       &edge == &client_.get_edges().get_current()) {
     link_.handle_refusal(*refusal);
+    if (!refusal->sequences.empty()) repair_refusal_time_ = now;
   }
 }
 
@@ -104,6 +117,7 @@ void RenditionSwitcher::handle_status(TimePoint now, const EdgeConnection& edge,
     rendition_.admitted_rate = track->mean_rate;
   }
   if (&edge != &client_.get_edges().get_current()) return;
+  if (status.should_hold_keyframes) guard_end_time_ = now + guard_duration;
   const CatalogTrack* next_track =
       status.next_track_id ? find_track(catalog, *status.next_track_id) : nullptr;
   if (!is_switch_announced_ && next_track != nullptr &&
@@ -116,6 +130,10 @@ void RenditionSwitcher::handle_status(TimePoint now, const EdgeConnection& edge,
 void RenditionSwitcher::set_rendition(const CatalogTrack& track, SwitchReason reason) {
   rendition_.current_rate = track.mean_rate;
   timeline_.set_rendition({track.id, track.mean_rate, reason, has_ladder_});
+  describe_track(track);
+}
+
+void RenditionSwitcher::describe_track(const CatalogTrack& track) {
   const Catalog& catalog = client_.get_catalog();
   Bitrate slot_rate;
   for (const CatalogStream& stream : catalog.streams)
@@ -163,6 +181,14 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   const Duration max_delay =
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
+  const Duration deadline = settings_.playout_deadline;
+  const std::optional<TimePoint> held_time = timeline_.get_assembler().find_held_origin_time();
+  const bool is_due =
+      delay > scale_duration(deadline, blocked_delay_ratio) ||
+      (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
+  rendition_.is_short = !rendition_.is_starved && is_refused && !planner.is_complete() && is_due;
+  if (!has_lower_rendition_ && is_refused && !planner.is_complete())
+    timeline_.get_fog().enable_secondary_stripes(now);
   rendition_.ceiling = config_.max_rate;
   rendition_.is_stable = timeline_.get_assembler().has_released();
   if (rendition_.is_stable &&
@@ -210,12 +236,16 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
                                   : get_switch_reason(rendition_, limit_, state.target_rate);
   // A narrow link must catch up before it takes live stripes.
   if (link_.get_rate()) timeline_.get_fog().leave_all(now);
+  const CatalogTrack& track = *find_track(client_.get_catalog(), offer.message.status.track_id);
+  has_stepped_down_ = reason == SwitchReason::shortage;
+  if (has_stepped_down_) timeline_.get_fog().enable_secondary_stripes(now);
+  describe_track(track);
   timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
   client_.restart_sessions(now);
-  set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
+  set_rendition(track, reason);
   is_switch_announced_ = is_offer_late_ = false;
   decline_time_.reset();
-  first_switch_sequence_ = {};
+  first_switch_sequence_ = first_waiting_sequence_ = first_guarded_sequence_ = {};
   ++switch_count_;
   return true;
 }
@@ -276,18 +306,47 @@ void RenditionSwitcher::hold_keyframe(TimePoint now) {
                      : now - hold_time_.value_or(now) > scale_duration(deadline, max_hold_ratio) ||
                            age > scale_duration(deadline, max_held_age_ratio)) {
     is_offer_late_ = is_switch_announced_;
-    first_switch_sequence_ = assembler.get_next_sequence().get_next();
+    first_waiting_sequence_ = assembler.get_next_sequence().get_next();
   }
-  assembler.hold_keyframes(offer_                            ? offer_->message.end_sequence
-                           : state_ == SwitchState::expected ? first_switch_sequence_
-                                                             : SequenceNumber{UINT64_MAX});
+  const SequenceNumber guarded_sequence = guard_keyframe(now, origin_time);
+  assembler.hold_keyframes(
+      offer_ ? offer_->message.end_sequence
+      : state_ == SwitchState::expected
+          ? std::min(guarded_sequence, std::max(first_switch_sequence_, first_waiting_sequence_))
+          : guarded_sequence);
   if (origin_time) assembler.release_chunks(now);
+}
+
+SequenceNumber RenditionSwitcher::guard_keyframe(TimePoint now,
+                                                 std::optional<TimePoint> origin_time) {
+  if (now >= guard_end_time_ || !has_lower_rendition_ || !timeline_.has_released() ||
+      config_.is_edge_only || !client_.get_lease().is_active()) {
+    return {UINT64_MAX};
+  }
+  if (origin_time && state_ != SwitchState::finishing) {
+    const ChunkAssembler& assembler = timeline_.get_assembler();
+    const Duration deadline = settings_.playout_deadline;
+    const SequenceNumber successor = assembler.get_next_sequence().get_next();
+    const bool is_at_risk =
+        !client_.get_planner().is_complete() || is_switch_urgent() ||
+        timeline_.get_playback_delay(now) > scale_duration(deadline, risk_delay_ratio);
+    if (assembler.has_ready_keyframe() ||
+        now - *origin_time >
+            scale_duration(deadline, is_at_risk ? max_risk_guard_ratio : max_guard_ratio)) {
+      first_guarded_sequence_ = successor;
+    }
+    if (state_ == SwitchState::steady &&
+        now - *origin_time > scale_duration(deadline, max_fresh_age_ratio))
+      first_waiting_sequence_ = successor;
+  }
+  return std::max(first_switch_sequence_, first_guarded_sequence_);
 }
 
 void RenditionSwitcher::request_switch(TimePoint now) {
   const bool has_changed = client_.set_rendition_request(
-      limit_.max_rate, std::max(timeline_.get_current().get_start().get_playback_position(),
-                                first_switch_sequence_));
+      limit_.max_rate,
+      std::max({timeline_.get_current().get_start().get_playback_position(), first_switch_sequence_,
+                is_switch_urgent() ? first_guarded_sequence_ : first_waiting_sequence_}));
   if (state_ >= SwitchState::offered || !client_.get_lease().is_active()) return;
   EdgeConnection& edge = client_.get_edges().get_current();
   if (needs_lower_rendition()) {

@@ -29,6 +29,8 @@ class RenditionSwitcher {
   [[nodiscard]] bool is_lowering() const {
     return state_ == SwitchState::finishing || needs_lower_rendition();
   }
+  // True if a shortage has caused the last switch.
+  [[nodiscard]] bool has_stepped_down() const { return has_stepped_down_; }
   // True while the player must leave its sources, which would overload its line.
   [[nodiscard]] bool is_link_overloaded() const;
   void collect_metrics(MetricSink& sink) const;
@@ -44,12 +46,21 @@ class RenditionSwitcher {
   void handle_status(TimePoint now, const EdgeConnection& edge, const EdgeStatus& status);
   void handle_offer(TimePoint now, const EdgeConnection& edge, const TrackSwitch& offer);
   void set_rendition(const CatalogTrack& track, SwitchReason reason);
+  // Tells FogSources how much of a slot a stripe of `track` takes.
+  void describe_track(const CatalogTrack& track);
   void update_limit(TimePoint now);
   // Takes, keeps or declines offer_. Returns true if it has taken it.
   [[nodiscard]] bool answer_offer(TimePoint now, const Offer& offer);
   [[nodiscard]] OfferState describe_offer(TimePoint now, const Offer& offer) const;
   // Holds a keyframe while a switch may replace it, and for no longer than the deadline allows.
   void hold_keyframe(TimePoint now);
+  // Returns the first keyframe that the player holds in case its sources fail.
+  [[nodiscard]] SequenceNumber guard_keyframe(TimePoint now, std::optional<TimePoint> origin_time);
+  // True if the player cannot go on with its rendition.
+  [[nodiscard]] bool is_switch_urgent() const {
+    return needs_lower_rendition() && limit_.reason != SwitchReason::ceiling &&
+           limit_.reason != SwitchReason{};
+  }
   void request_switch(TimePoint now);
   [[nodiscard]] bool needs_lower_rendition() const {
     return limit_.excludes_rate(rendition_.current_rate) && has_lower_rendition_;
@@ -67,7 +78,12 @@ class RenditionSwitcher {
   bool has_ladder_ = false;  // The stream has had several renditions.
   bool has_lower_rendition_ = false;
   bool is_switch_announced_ = false;
-  SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
+  SequenceNumber first_switch_sequence_;   // No switch replaces an earlier keyframe.
+  SequenceNumber first_waiting_sequence_;  // Only an urgent switch replaces an earlier one.
+  SequenceNumber first_guarded_sequence_;
+  TimePoint guard_end_time_ = infinite_past;  // See EdgeStatus::should_hold_keyframes.
+  TimePoint repair_refusal_time_ = infinite_past;
+  bool has_stepped_down_ = false;
   std::optional<TimePoint> hold_time_;
   bool is_offer_late_ = false;             // An announced offer has not come within the usual hold.
   std::optional<TimePoint> decline_time_;  // As in OfferState::decline_duration.

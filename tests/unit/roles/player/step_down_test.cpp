@@ -1,0 +1,100 @@
+// A loss of fog nodes beyond the edges' reserve. See journal/step-down.md.
+#include "ladder_cluster.h"
+
+namespace fogrelay::player {
+namespace {
+
+using testing::Contains;
+using testing::Pair;
+
+constexpr std::uint32_t fog_count = 40;
+constexpr int player_count = 24;
+constexpr double small_edge_mbps = 28;  // It could replace a fifth of the players' stripes.
+
+std::vector<origin::TrackConfig> make_ladder() {
+  return {make_track(7, 4000), make_track(8, 1200), make_track(9, 500)};
+}
+
+std::vector<TestNode*> add_settled_players(SmallCluster& cluster) {
+  std::vector<TestNode*> players = add_players(cluster, player_count);
+  cluster.run_for(4s);
+  return players;
+}
+
+Duration measure_max_delay(SmallCluster& cluster, TestNode& player) {
+  player.max_delay = 0us;
+  cluster.run_for(3s);
+  return player.max_delay;
+}
+
+void stop_schedulers(SmallCluster& cluster) {
+  for (TestNode* scheduler : cluster.get_schedulers()) scheduler->is_frozen = true;
+}
+
+// The parameter is the time of the loss within the keyframe interval, in ms.
+class StepDownPhaseTest : public testing::TestWithParam<int> {};
+
+TEST_P(StepDownPhaseTest, LossOfHalfTheNodesAndTheSchedulerCausesNoSkip) {
+  SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
+  const std::vector<TestNode*> players = add_settled_players(cluster);
+  cluster.run_for(std::chrono::milliseconds{GetParam()});
+  stop_schedulers(cluster);
+  cluster.kill_fog_nodes(fog_count / 2);
+  cluster.run_for(5s);
+  int lowered_count = 0;
+  for (const TestNode* player : players) {
+    expect_continuous_playback(*player);
+    lowered_count +=
+        std::ranges::count(player->renditions, std::pair{500, SwitchReason::shortage}) > 0 ? 1 : 0;
+  }
+  EXPECT_GT(lowered_count, player_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, StepDownPhaseTest, testing::Values(0, 250, 500, 750));
+
+TEST(StepDownTest, SurvivingNodesCarryTheLowestRenditionWithoutAScheduler) {
+  SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
+  const std::vector<TestNode*> players = add_settled_players(cluster);
+  for (TestNode* player : players) set_ceiling(*player, 4000);
+  stop_schedulers(cluster);
+  cluster.kill_fog_nodes(fog_count / 2);
+  cluster.run_for(2s);
+  const auto lowered = std::ranges::find(players, TrackId{9}, &TestNode::last_track_id);
+  ASSERT_NE(lowered, players.end());
+  TestNode& player = **lowered;
+  set_ceiling(player, 500);
+  cluster.run_for(5s);
+  player.fog_byte_count = 0;
+  cluster.run_for(4s);
+  EXPECT_THAT(player.renditions, Contains(Pair(500, SwitchReason::shortage)));
+  EXPECT_GT(player.fog_byte_count, 0.9 * 4 * 500'000 / 8);
+}
+
+TEST(StepDownTest, OnlyAPlayerWithALowerRenditionHoldsKeyframes) {
+  SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
+  const std::vector<TestNode*> players = add_settled_players(cluster);
+  const Duration delay = measure_max_delay(cluster, *players[0]);
+  EXPECT_GT(delay, 1s);
+  EXPECT_LT(delay, 1350ms);
+  set_ceiling(*players[0], 500);
+  cluster.run_for(4s);
+  EXPECT_LT(measure_max_delay(cluster, *players[0]), 500ms);
+}
+
+TEST(StepDownTest, LowDelaySettingTurnsTheHoldOff) {
+  SmallCluster cluster({.low_delay = true}, small_edge_mbps, fog_count, 1, true, make_ladder());
+  EXPECT_LT(measure_max_delay(cluster, *add_settled_players(cluster)[0]), 300ms);
+}
+
+TEST(StepDownTest, SingleRenditionIsNotHeld) {
+  SmallCluster cluster({}, small_edge_mbps, fog_count);
+  EXPECT_LT(measure_max_delay(cluster, *add_settled_players(cluster)[0]), 300ms);
+}
+
+TEST(StepDownTest, NothingIsHeldWhileTheEdgeCouldReplaceHalfOfTheNodes) {
+  SmallCluster cluster({}, 100, fog_count, 1, true, make_ladder());
+  EXPECT_LT(measure_max_delay(cluster, *add_settled_players(cluster)[0]), 300ms);
+}
+
+}  // namespace
+}  // namespace fogrelay::player
