@@ -26,7 +26,7 @@ foreach(component_directory ${component_directories})
 endforeach()
 
 # Only web/ builds wasm_player, so its tests compile the sources that need no browser.
-set(page_sources codec_backend.cpp page_cues.cpp page_output.cpp)
+set(page_sources codec_backend.cpp page_cues.cpp page_gateway.cpp page_output.cpp)
 list(TRANSFORM page_sources PREPEND ${PROJECT_SOURCE_DIR}/src/apps/wasm_player/)
 add_executable(wasm_player_tests unit/apps/wasm_player/page_output_test.cpp ${page_sources})
 target_include_directories(wasm_player_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})

@@ -16,7 +16,8 @@ set(bundle ${CMAKE_COMMAND} -E env NODE_PATH=${npm_directory}/node_modules
            ${ESBUILD_EXECUTABLE} --bundle --target=chrome69 --log-level=warning --entry-names=[name])
 # A module worker needs Chromium 80.
 set(bundle_worker ${bundle} --format=iife package/src/worker.js)
-file(GLOB web_sources CONFIGURE_DEPENDS node/* watch/* player/* package/*.* package/src/*)
+file(GLOB web_sources CONFIGURE_DEPENDS node/* watch/* player/* package/*.* package/src/*.*
+     package/src/cmaf/*)
 set(hls_directory ${npm_directory}/node_modules/hls.js)
 
 set(site_names index.html watch.js watch.css worker.js hls.js)
@@ -49,11 +50,12 @@ configure_file(package/package.json.in ${package_directory}/package.json @ONLY)
 add_custom_command(
   OUTPUT ${package_path}
   COMMAND ${bundle} --format=esm --outdir=${package_directory} --external:hls.js package/src/index.js
+          package/src/cmaf/cmaf.js
   COMMAND ${bundle_worker} --outdir=${package_directory}
   COMMAND ${bundle} --platform=node --target=node8 --inject:node/globals.js node/index.js
           --outfile=${package_directory}/node.cjs
-  COMMAND ${CMAKE_COMMAND} -E copy package/index.d.ts package/node.d.cts package/README.md ../LICENSE
-          ${site_directory}/player.wasm ${package_directory}
+  COMMAND ${CMAKE_COMMAND} -E copy package/index.d.ts package/cmaf.d.ts package/node.d.cts
+          package/README.md ../LICENSE ${site_directory}/player.wasm ${package_directory}
   COMMAND ${CMAKE_COMMAND} -E cat ${debian_sources}/libsodium/LICENSE ${debian_sources}/libisal/LICENSE
           ${debian_sources}/mbedtls/LICENSE ${npm_directory}/node_modules/@svta/cml-608/LICENSE
           ${npm_directory}/node_modules/core-js/LICENSE

@@ -31,12 +31,15 @@ endfunction()
 
 set(source_directory ${PROJECT_SOURCE_DIR}/src)
 set(runtime_directory ${source_directory}/drivers/wasm/runtime)
-get_component_sources(player_sources base wire transport policy player wasm remux containers)
+get_component_sources(player_sources base wire transport policy player wasm remux containers
+                      cmaf)
 # These need OpenSSL or FFmpeg.
 list(FILTER player_sources EXCLUDE REGEX
      "/(chunk_cipher|audio_transcoder|mp4_fragmenter|(ffmpeg|flv)/[a-z_]+)\\.cpp$")
 file(GLOB module_sources CONFIGURE_DEPENDS ${runtime_directory}/*.cpp
-     ${source_directory}/apps/wasm_player/*.cpp)
+     ${source_directory}/apps/wasm_player/*.cpp ${source_directory}/media/cmaf_gateway/gateway.cpp
+     ${source_directory}/media/cmaf_gateway/object_*.cpp
+     ${source_directory}/drivers/http/http_message.cpp)
 list(APPEND player_sources ${module_sources} ${source_directory}/media/playback/frame_source.cpp
      ${source_directory}/media/playback/viewer_messages.cpp)
 

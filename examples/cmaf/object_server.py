@@ -31,6 +31,8 @@ class ObjectHandler(BaseHTTPRequestHandler):
 
     def send_head(self, status: int, headers: dict[str, str]) -> None:
         self.send_response(status)
+        if self.path.endswith(".js"):  # A browser checks the type of a module.
+            self.send_header("Content-Type", "text/javascript")
         for name, value in ({"Access-Control-Allow-Origin": "*"} | headers).items():
             self.send_header(name, value)
         self.end_headers()

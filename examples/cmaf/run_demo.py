@@ -21,12 +21,22 @@ def find_free_udp_port() -> int:
         return int(probe.getsockname()[1])
 
 
-def publish_page(server: ObjectServer, manifest_url: str) -> None:
-    keys = {encrypted_source.KEY_ID: encrypted_source.KEY}
-    settings = {"manifestUrl": manifest_url, "clearKeys": keys}
-    library_path = encrypted_source.NODE_MODULES / "shaka-player/dist/shaka-player.compiled.js"
+def publish_pages(server: ObjectServer, cluster: dict[str, str], package_directory: Path) -> None:
+    settings = {
+        "manifestUrl": cluster["player_url"] + "live.mpd",
+        "siteUrl": cluster["web_player_url"],
+        "clearKeys": {encrypted_source.KEY_ID: encrypted_source.KEY},
+    }
     server.put_object("/settings.json", json.dumps(settings).encode())
-    server.put_object("/shaka-player.js", library_path.read_bytes())
+    libraries = encrypted_source.NODE_MODULES
+    paths = [
+        libraries / "shaka-player/dist/shaka-player.compiled.js",
+        libraries / "dashjs/dist/modern/umd/dash.all.min.js",
+        Path(__file__).with_name("loaders.html"),
+        *(package_directory / name for name in ("cmaf.js", "worker.js", "player.wasm")),
+    ]
+    for path in filter(Path.exists, paths):  # The build of the browser player is optional.
+        server.put_object(f"/{path.name}", path.read_bytes())
     server.put_object("/", Path(__file__).with_name("index.html").read_bytes())
 
 
@@ -55,7 +65,8 @@ def run_demo(program: str, state_directory: Path, stack: contextlib.ExitStack) -
                     f"{name} exited with {process.returncode}; see {state_directory / name}.log"
                 )
         if "/" not in server.objects and cluster_path.exists():
-            publish_page(server, json.loads(cluster_path.read_text())["player_url"] + "live.mpd")
+            package_directory = Path(program).parent.parent / "web" / "package"
+            publish_pages(server, json.loads(cluster_path.read_text()), package_directory)
             print(f"Open {server.url}/ in a browser. Ctrl-C stops the demo.", flush=True)
         time.sleep(0.2)
 

@@ -1,6 +1,4 @@
-export interface PlayerOptions {
-  /** The player sets its source and starts it. Most browsers allow that only if it is muted. */
-  video: HTMLVideoElement;
+export interface SessionOptions {
   /** The URL of the cluster.json that `fogrelay web` serves or writes. */
   clusterUrl: string | URL;
   /** Returns a viewer token. Called again before the token expires, and while it is refused. */
@@ -11,6 +9,11 @@ export interface PlayerOptions {
   maxBitrateKbps?: number;
   /** If true, no fog node learns the viewer's address. */
   edgeOnly?: boolean;
+}
+
+export interface PlayerOptions extends SessionOptions {
+  /** The player sets its source and starts it. Most browsers allow that only if it is muted. */
+  video: HTMLVideoElement;
 }
 
 export type StateName =

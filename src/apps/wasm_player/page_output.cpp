@@ -51,19 +51,23 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
 
 // A sequence number is text, because a JavaScript number has only 53 bits.
 void PageOutput::play_chunk(const PlayedChunk& chunk) {
-  if (chunk.format == TrackFormat::cmaf) {
-    return post_message({{"type", "error"},
-                         {"message",
-                          "this player handles only MPEG-TS, but this is a CMAF stream; "
-                          "open it in an HLS or DASH player, through fogrelay play"}});
+  if (const bool is_cmaf = chunk.format == TrackFormat::cmaf; is_cmaf != gateway_.has_value()) {
+    return post_message(
+        {{"type", "error"},
+
+         {"message", is_cmaf
+                         ? "this player handles only MPEG-TS, but this is a CMAF stream; open it "
+                           "in an HLS or DASH player, through FogrelayGateway or fogrelay play"
+                         : "FogrelayGateway handles only CMAF, but this is an MPEG-TS stream; open "
+                           "it with FogrelayPlayer"}});
   }
-  messages_.handle_chunk(now_, chunk);
+  messages_.handle_chunk(now_, gateway_ ? PlayedChunk{} : chunk);
   post_event("play", {{"sequence", std::to_string(chunk.sequence.value)},
                       {"size", chunk.payload.size()},
                       {"delayMs", to_milliseconds(chunk.delay)},
                       {"fogBytes", chunk.fog_bytes},
                       {"edgeBytes", chunk.edge_bytes}});
-  splicer_.add_chunk(chunk);
+  gateway_ ? gateway_->add_chunk(now_, chunk) : splicer_.add_chunk(chunk);
 }
 
 void PageOutput::restart_output() {
@@ -84,6 +88,7 @@ void PageOutput::remux_chunk(const PlayedChunk& chunk) {
 }
 
 void PageOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
+  if (gateway_) gateway_->handle_gap();
   if (splicer_.handle_skip(sequence)) follows_skip_ = true;
   post_skip(sequence, reason);
 }
@@ -95,6 +100,9 @@ void PageOutput::report_late_skip(TrackId /*track_id*/, SequenceNumber sequence,
 
 void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(now_, notice, detail);
+  if (gateway_ && (notice == PlayerNotice::gap || notice == PlayerNotice::waiting ||
+                   notice == PlayerNotice::ended))
+    gateway_->handle_gap();
   if (notice == PlayerNotice::gap) {
     splicer_.handle_gap();
     return post_event("gap", {{"sequence", detail}});
@@ -119,6 +127,7 @@ void PageOutput::report_rendition(const RenditionChange& change) {
 void PageOutput::handle_timeout() {
   messages_.handle_timeout(now_);
   frame_source_.handle_timeout(now_);
+  if (gateway_) gateway_->handle_timeout(now_);
 }
 
 nlohmann::json PageOutput::describe_status() const {

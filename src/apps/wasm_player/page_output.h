@@ -2,6 +2,7 @@
 #pragma once
 
 #include "apps/wasm_player/page_cues.h"
+#include "apps/wasm_player/page_gateway.h"
 #include "apps/wasm_player/page_host.h"
 #include "base/stream/stream_cursor.h"
 #include "media/containers/splice/rendition_splicer.h"
@@ -26,6 +27,11 @@ class PageOutput final : public PlayerOutput {
   }
   // Outputs MPEG-TS instead of segments. Call it before the first chunk.
   void select_transport_stream() { cursor_.emplace(); }
+  // Outputs a CMAF stream's objects on request instead of segments. Call it before the first chunk.
+  void select_gateway(Duration cdn_timeout) { gateway_.emplace(now_, cdn_timeout); }
+  void handle_request(const nlohmann::json& message) {
+    if (gateway_) gateway_->handle_request(now_, message);
+  }
   void restart_output();                        // At the next keyframe.
   void set_time(TimePoint now) { now_ = now; }  // For all following calls.
   void handle_timeout();                        // Call it several times a second.
@@ -46,6 +52,7 @@ class PageOutput final : public PlayerOutput {
   playback::FrameSource frame_source_;
   containers::RenditionSplicer splicer_;
   std::optional<StreamCursor> cursor_;
+  std::optional<PageGateway> gateway_;
   bool follows_skip_ = false;
 };
 

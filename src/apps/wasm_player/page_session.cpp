@@ -86,9 +86,12 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
     stream_name_error_ = fmt::format("\"{:.64}\" is not a stream name", config.stream_name);
     config.stream_name = unknown_stream_name;
   }
-  output_.set_cdn_fallback(
+  const playback::CdnFallback fallback =
       playback::create_cdn_fallback(config.cluster->settings, config.stream_name,
-                                    Random{generate_system_seed()}.generate_fraction()));
+                                    Random{generate_system_seed()}.generate_fraction());
+  output_.set_cdn_fallback(fallback);
+  if (const double timeout_ms = options.value("cdnTimeoutMs", 0.0); timeout_ms > 0)
+    output_.select_gateway(from_seconds(timeout_ms / 1000) + fallback.delay);
   config.max_rate = read_max_rate(options);
   config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));
@@ -126,6 +129,8 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     player_->set_excluded_tracks(read_excluded_tracks(message));
   } else if (type == "selectAudio") {
     output_.get_segment_writer().select_audio_track(message.at("index"));
+  } else if (type == "request") {
+    output_.handle_request(message);
   } else if (type == "restartMedia") {
     output_.restart_output();
   }

@@ -21,8 +21,8 @@ bool matches_pattern(std::string_view pattern, std::string_view name) {
 }  // namespace
 
 std::optional<TrackId> SourceDescription::find_track(std::string_view object_name) const {
-  for (const auto& [track_id, pattern] : renditions) {
-    if (matches_pattern(pattern, object_name)) return track_id;
+  for (const RenditionPattern& rendition : renditions) {
+    if (matches_pattern(rendition.pattern, object_name)) return rendition.track_id;
   }
   return std::nullopt;
 }

@@ -16,6 +16,7 @@ struct RenditionPattern {
   TrackId track_id;
   // The name of the video's media playlist, or that of its segments with '*' for each number.
   std::string pattern;
+  std::string representation_id;  // Of an MPD. Empty for HLS.
 };
 
 struct SourceDescription {

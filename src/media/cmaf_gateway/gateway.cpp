@@ -43,7 +43,6 @@ void Gateway::handle_timeout(TimePoint now) {
 }
 
 std::vector<TrackId> Gateway::list_requested_tracks() const {
-  const std::scoped_lock lock{track_mutex_};
   std::vector<TrackId> track_ids;
   for (const auto& [track_id, time] : track_request_times_) track_ids.push_back(track_id);
   return track_ids;
@@ -149,7 +148,6 @@ void Gateway::record_requested_track(TimePoint now, const ObjectRequest& request
   std::optional<TrackId> track_id = store_.get_source().find_track(request.name);
   if (!track_id) track_id = store_.get_source().find_track(request.path);
   if (!track_id) return;
-  const std::scoped_lock lock{track_mutex_};
   track_request_times_[*track_id] = now;
   std::erase_if(track_request_times_,
                 [&](const auto& entry) { return now - entry.second > track_request_window; });

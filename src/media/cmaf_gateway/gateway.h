@@ -3,7 +3,6 @@
 #pragma once
 
 #include <list>
-#include <mutex>
 
 #include "media/cmaf_gateway/cdn_forwarder.h"
 #include "media/cmaf_gateway/object_response.h"
@@ -31,13 +30,12 @@ class Gateway {
   void handle_timeout(TimePoint now);  // Call it several times a second.
 
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
-  [[nodiscard]] const std::string& get_manifest_path() const {
-    return store_.get_source().manifest_path;
-  }
+  [[nodiscard]] const cmaf::SourceDescription& get_source() const { return store_.get_source(); }
+  [[nodiscard]] const std::string& get_manifest_path() const { return get_source().manifest_path; }
   [[nodiscard]] bool has_manifest() const {
     return store_.find_document(get_manifest_path()) != nullptr;
   }
-  // The tracks whose video the players have requested most recently. Thread-safe.
+  // The tracks whose video the players have requested most recently.
   [[nodiscard]] std::vector<TrackId> list_requested_tracks() const;
 
  private:
@@ -63,7 +61,6 @@ class Gateway {
   TimePoint start_time_;
   std::list<OpenRequest> requests_;
   GatewayCounters counters_;
-  mutable std::mutex track_mutex_;
   std::map<TrackId, TimePoint> track_request_times_;
 };
 

@@ -22,13 +22,12 @@ void DashFollower::handle_manifest(const std::string& text) {
   const Duration start_time = availability_start_time_.value_or(mpd.availability_start_time);
   // The description precedes all objects, because its run_id makes viewers discard earlier ones.
   if (const Period* period = mpd.find_last_video_period()) {
-    std::vector<std::string> patterns;
+    std::vector<cmaf::RenditionPattern> patterns;
     for (const Representation& video : period->videos) {
       has_timeline_ = video.runs.empty() || video.runs.back().count;
-      patterns.push_back(context_
-                             .resolve_url(resolve_base_url(context_, video),
-                                          video.expand_template(video.media_template, {}))
-                             .target);
+      const HttpUrl url = context_.resolve_url(resolve_base_url(context_, video),
+                                               video.expand_template(video.media_template, {}));
+      patterns.push_back({.pattern = url.target, .representation_id = video.id});
     }
     if (mpd.periods.size() == 1) context_.check_video_count(patterns.size());
     context_.publish_description(patterns, context_.select_videos(period->videos),

@@ -10,12 +10,12 @@ void HlsFollower::handle_manifest(const std::string& text) {
     return uri.empty() ? base.get_path() : context_.resolve_url(base, uri).target;
   };
   std::map<std::string, Destination> destinations;
-  std::vector<std::string> patterns;
+  std::vector<cmaf::RenditionPattern> patterns;
   const VideoSelection selection = context_.select_videos(playlist.variants);
   for (const HlsVariant& variant : playlist.variants) {
     const Destination tracks = list_tracks(selection, patterns.size());
     if (!tracks.empty()) destinations[variant.uri] = tracks;
-    patterns.push_back(get_name(variant.uri));
+    patterns.push_back({.pattern = get_name(variant.uri)});
   }
   for (const auto* uris : {&playlist.audio_uris, &playlist.subtitle_uris}) {
     for (const std::string& uri : *uris) destinations[uri] = {};

@@ -46,12 +46,12 @@ void SourceContext::check_video_count(std::size_t video_count) {
                                          expected_count, video_count));
 }
 
-void SourceContext::publish_description(const std::vector<std::string>& patterns,
+void SourceContext::publish_description(const std::vector<cmaf::RenditionPattern>& patterns,
                                         const VideoSelection& selection, std::uint64_t run_id) {
   cmaf::SourceDescription description{
       manifest_url.get_path(), has_absolute_urls ? manifest_url.origin : "", {}, run_id};
   for (std::size_t index = 0; index < tracks.size(); ++index)
-    description.renditions.push_back({tracks[index].id, patterns[selection[index]]});
+    description.renditions.emplace_back(patterns[selection[index]]).track_id = tracks[index].id;
   multiplexer.publish_document(
       {std::string{cmaf::source_description_name}, encode_source_description(description)}, {});
 }

@@ -64,8 +64,8 @@ struct SourceContext {
                     std::string_view cause);
   // Reports an error unless the tracks' videos exist.
   void check_video_count(std::size_t video_count);
-  // `patterns` has the RenditionPattern::pattern of each video.
-  void publish_description(const std::vector<std::string>& patterns,
+  // `patterns` has an entry for each video, without its track_id.
+  void publish_description(const std::vector<cmaf::RenditionPattern>& patterns,
                            const VideoSelection& selection, std::uint64_t run_id);
   // The message omits the query of `url`, which can hold a secret.
   void report_error(const HttpUrl& url, std::string_view cause);

@@ -121,6 +121,8 @@ bool PlaybackServer::intercept_request(const http::HttpRequest& request,
                      : fmt::format("Open {} on this host in an HLS or DASH player.\n", path)});
   } else {
     gateway_.handle_request(posix::get_monotonic_time(), request, responder);
+    const std::scoped_lock lock{track_mutex_};
+    requested_track_ids_ = gateway_.list_requested_tracks();
   }
   return true;
 }

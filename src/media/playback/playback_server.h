@@ -2,6 +2,8 @@
 // stream, it is the gateway and the status document.
 #pragma once
 
+#include <mutex>
+
 #include "drivers/http/http_server.h"
 #include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/gateway.h"
@@ -33,7 +35,8 @@ class PlaybackServer {
   void expire_requests();
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
   [[nodiscard]] std::vector<TrackId> list_requested_tracks() const {
-    return gateway_.list_requested_tracks();
+    const std::scoped_lock lock{track_mutex_};
+    return requested_track_ids_;
   }
 
  private:
@@ -66,7 +69,9 @@ class PlaybackServer {
   Status status_;
   cmaf_gateway::CdnProxy cdn_proxy_;
   cmaf_gateway::Gateway gateway_;
-  bool is_gateway_active_;  // Before the first chunk, if a CDN is configured.
+  mutable std::mutex track_mutex_;
+  std::vector<TrackId> requested_track_ids_;  // A copy of the gateway's, for the player's thread.
+  bool is_gateway_active_;                    // Before the first chunk, if a CDN is configured.
 };
 
 }  // namespace fogrelay::playback

@@ -1,23 +1,25 @@
 // The messages between the page and the WebAssembly module in src/apps/wasm_player.
 import type { Cue, PlayerEventDetails, Stream } from "../index.js";
 
-type Bytes = Uint8Array<ArrayBuffer>;
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export interface OutputOptions {
+  // The host has plain sockets, and gets MPEG-TS instead of segments.
+  isService?: boolean;
+  // If it is set, the module answers requests for the objects of a CMAF stream instead.
+  cdnTimeoutMs?: number;
+  stream: string;
+  maxBitrateKbps: number;
+  excludedTrackIds: number[];
+  // The audio codecs besides AAC that the browser decodes.
+  audioCodecs: string[];
+  usesRawMpegAudio: boolean;
+}
 
 export type PageMessage =
-  | {
-      type: "start";
-      // The host has plain sockets, and gets MPEG-TS instead of segments.
-      isService?: boolean;
-      cluster: string;
-      token: string;
-      stream: string;
-      maxBitrateKbps: number;
-      excludedTrackIds: number[];
-      isEdgeOnly: boolean;
-      // The audio codecs besides AAC that the browser decodes.
-      audioCodecs: string[];
-      usesRawMpegAudio: boolean;
-    }
+  | ({ type: "start"; cluster: string; token: string; isEdgeOnly: boolean } & OutputOptions)
+  // `target` is the path with the query, and `range` is the header or an empty text.
+  | { type: "request"; id: number; target: string; query: Record<string, string>; range: string }
   | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "setToken"; token: string }
@@ -85,6 +87,24 @@ export interface Status {
   clockOffsetMs: number;
 }
 
+// "responseMissing" leaves the rest of the response to the CDN.
+export type ResponseMessage =
+  | { type: "responseHead"; id: number; status: number; headers: Record<string, string> }
+  | { type: "responseData"; id: number; bytes: Bytes }
+  | { type: "responseEnd"; id: number }
+  | { type: "responseMissing"; id: number };
+
+// The SourceDescription of a CMAF stream.
+export interface Source {
+  type: "source";
+  // Empty until the manifest has arrived.
+  manifestPath: string;
+  absoluteUrlPrefix: string;
+  videos: { trackId: number; pattern: string; representationId: string }[];
+  // Null while no chunks arrive.
+  trackId: number | null;
+}
+
 export interface PeerRequest {
   type: "openPeer";
   id: number;
@@ -110,6 +130,8 @@ export type ModuleMessage =
   | CaptionData
   | { type: "cue"; detail: Cue; bytes: Bytes }
   | Status
+  | ResponseMessage
+  | Source
   | PeerRequest
   | NatProbeRequest
   | ModuleEvent

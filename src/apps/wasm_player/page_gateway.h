@@ -1,0 +1,37 @@
+// Answers the requests of a page's HLS or DASH player with the gateway of `fogrelay play`. The page
+// makes the requests to the CDN, so that they have its credentials.
+#pragma once
+
+#include "apps/wasm_player/page_host.h"
+#include "media/cmaf_gateway/gateway.h"
+
+namespace fogrelay::wasm_player {
+
+class PageGateway final : private cmaf_gateway::CdnForwarder {
+ public:
+  // After `cdn_timeout` without a chunk, the CDN takes over.
+  PageGateway(TimePoint now, Duration cdn_timeout)
+      : cdn_timeout_{cdn_timeout}, gateway_{*this, {.silence_timeout = cdn_timeout}, now} {}
+
+  // `message` has the type "request".
+  void handle_request(TimePoint now, const nlohmann::json& message);
+  void add_chunk(TimePoint now, const PlayedChunk& chunk);
+  void handle_gap() { gateway_.handle_gap(); }
+  void handle_timeout(TimePoint now);  // Call it several times a second.
+
+ private:
+  [[nodiscard]] bool has_route(const http::HttpRequest& /*request*/) const override { return true; }
+  [[nodiscard]] bool forward_request(const http::HttpRequest& request,
+                                     std::shared_ptr<http::HttpResponder> responder,
+                                     std::optional<cmaf_gateway::UrlRewrite> rewrite,
+                                     cmaf_gateway::ResponsePrefix prefix) override;
+  void post_source();  // If it has changed.
+
+  Duration cdn_timeout_;
+  cmaf_gateway::Gateway gateway_;
+  TimePoint chunk_time_;
+  std::optional<TrackId> track_id_;  // Unset while no chunks arrive.
+  nlohmann::json posted_source_;
+};
+
+}  // namespace fogrelay::wasm_player

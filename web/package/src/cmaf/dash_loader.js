@@ -1,0 +1,111 @@
+// Connects dash.js, by extending its two loaders.
+import { describeError } from "../resource_loading.js";
+import { findChunksEnd, joinBytes } from "./byte_arrays.js";
+import { ObjectDownload } from "./object_download.js";
+
+/** @import {FogrelayGateway} from "../../cmaf.js" */
+/** @import {Bytes} from "../messages.js" */
+/** @import {PlayerAdapter} from "./video_selection.js" */
+/** @typedef {Pick<FogrelayGateway, "fetch" | "coversUrl">} Gateway */
+
+/**
+ * dash.js removes the callbacks from `request.customData` when it no longer needs them.
+ * @type {(gateway: Gateway, request: any, result: any, isProgressive: boolean) => Promise<void>}
+ */
+async function loadObject(gateway, request, result, isProgressive) {
+  const { url, headers, credentials, customData: callbacks } = request;
+  /** @type {Bytes[]} */
+  let blocks = [];
+  let size = 0;
+  const download = new ObjectDownload(gateway, {
+    createRequest: (signal) => new Request(url, { headers, credentials, signal }),
+    timeoutMs: request.timeout,
+    handleHead: ({ status, statusText, url }, headers) => Object.assign(result, { status, statusText, url, headers }),
+    handleBytes: (bytes, response) => {
+      blocks.push(bytes);
+      size += bytes.length;
+      const progress = { lengthComputable: false, noTrace: true };
+      if (!isProgressive || !response.ok) return callbacks.onprogress?.(progress);
+      const joinedBytes = joinBytes(blocks);
+      const end = findChunksEnd(joinedBytes);
+      blocks = [joinedBytes.subarray(end)];
+      callbacks.onprogress?.(end > 0 ? { ...progress, data: joinedBytes.slice(0, end).buffer } : progress);
+    },
+  });
+  let hasEnded = false;
+  callbacks.abort = () => {
+    if (hasEnded) return;
+    hasEnded = true;
+    download.abort();
+    callbacks.onabort?.();
+  };
+  try {
+    await download.result;
+    const { buffer } = joinBytes(blocks);
+    result.data = request.responseType === "arraybuffer" ? buffer : new TextDecoder().decode(buffer);
+    callbacks.onprogress?.({ lengthComputable: true, loaded: size, total: size });
+  } catch (error) {
+    Object.assign(result, { status: 0, statusText: describeError(error) });
+  }
+  if (hasEnded) return;
+  hasEnded = true;
+  callbacks.onloadend?.();
+}
+
+/**
+ * @param {Gateway} gateway
+ * @param {boolean} isProgressive
+ */
+function createExtension(gateway, isProgressive) {
+  /** @this {any} */
+  return function () {
+    const { parent } = this;
+    const { load, abort } = parent; // dash.js then replaces them with the result's.
+    /** @type {WeakSet<object>} */
+    const ownRequests = new WeakSet();
+    return {
+      load: (/** @type {any} */ request, /** @type {any} */ result) => {
+        const isCovered = request.method === "GET" && request.responseType !== "json" && gateway.coversUrl(request.url);
+        if (!isCovered) return load.call(parent, request, result);
+        ownRequests.add(request);
+        loadObject(gateway, request, result, isProgressive);
+        return true;
+      },
+      abort: (/** @type {any} */ request) =>
+        ownRequests.has(request) ? request.customData.abort() : abort.call(parent, request),
+    };
+  };
+}
+
+/**
+ * @param {Gateway} gateway
+ * @param {any} player
+ * @returns {PlayerAdapter}
+ */
+export function connectDash(gateway, player) {
+  player.extend("FetchLoader", createExtension(gateway, true), true);
+  player.extend("XHRLoader", createExtension(gateway, false), true);
+  const updateAbrSettings = (/** @type {object} */ abr) => player.updateSettings({ streaming: { abr } });
+  const getAbrSettings = () => player.getSettings().streaming.abr;
+  return {
+    listVideos: () => {
+      if (!player.isReady() || !player.getActiveStream()) return [];
+      /** @type {{id: string}[]} */
+      const representations = player.getRepresentationsByType("video") ?? [];
+      return representations.map(({ id }) => ({
+        names: [id],
+        selectVideo: () => {
+          if (getAbrSettings().autoSwitchBitrate.video) updateAbrSettings({ autoSwitchBitrate: { video: false } });
+          if (player.getCurrentRepresentationForType("video")?.id === id) return;
+          player.setRepresentationForTypeById("video", id, false);
+        },
+      }));
+    },
+    releaseVideo: () => updateAbrSettings({ autoSwitchBitrate: { video: true } }),
+    limitBitrate: (bitrateKbps) => {
+      const previousKbps = getAbrSettings().maxBitrate.video;
+      updateAbrSettings({ maxBitrate: { video: previousKbps > 0 ? Math.min(previousKbps, bitrateKbps) : bitrateKbps } });
+      return () => updateAbrSettings({ maxBitrate: { video: previousKbps } });
+    },
+  };
+}

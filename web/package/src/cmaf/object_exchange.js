@@ -1,0 +1,145 @@
+// One request for an object. The module answers it as far as it can, and a CDN continues at the missing byte.
+import { describeError } from "../resource_loading.js";
+import { joinBytes } from "./byte_arrays.js";
+
+/** @import {Bytes, ResponseMessage} from "../messages.js" */
+/** @import {CdnHosts} from "./cdn_hosts.js" */
+/** @typedef {{storeBytes: number, cdnBytes: number, continuedCount: number, abortedCount: number}} Counters */
+
+const IDLE_TIMEOUT_MS = 20000;
+const FAILOVER_TIMEOUT_MS = 4000; // A CDN may hold a request until its part exists.
+const BODILESS_STATUSES = [204, 205, 304];
+
+export class ObjectExchange {
+  /** @type {Promise<Response>} */
+  response;
+  #request;
+  #hosts;
+  #counters;
+  #handleEnd;
+  #hasEnded = false;
+  #cdnRequest = new AbortController();
+  /** @type {(response: Response) => void} */
+  #resolveResponse = () => {};
+  /** @type {(error: unknown) => void} */
+  #rejectResponse = () => {};
+  /** @type {ReadableStreamDefaultController<Bytes> | undefined} Set once the head is sent. */
+  #body;
+  /** @type {Bytes[]} */
+  #sentBlocks = [];
+
+  /**
+   * @param {Request} request
+   * @param {CdnHosts} hosts
+   * @param {Counters} counters
+   * @param {() => void} handleEnd
+   */
+  constructor(request, hosts, counters, handleEnd) {
+    this.#request = request;
+    this.#hosts = hosts;
+    this.#counters = counters;
+    this.#handleEnd = handleEnd;
+    this.response = new Promise((resolve, reject) => {
+      this.#resolveResponse = resolve;
+      this.#rejectResponse = reject;
+    });
+    const abortExchange = () => this.#endExchange(new DOMException("The request was aborted", "AbortError"));
+    if (request.signal.aborted) queueMicrotask(abortExchange);
+    else request.signal.addEventListener("abort", abortExchange);
+  }
+
+  /** @param {ResponseMessage} message */
+  handleMessage(message) {
+    if (message.type === "responseHead") return this.#sendHead(message, this.#request.url);
+    if (message.type === "responseEnd") return this.#endExchange();
+    if (message.type === "responseMissing") return void this.continueFromCdn();
+    this.#counters.storeBytes += message.bytes.length;
+    this.#sendBytes(message.bytes);
+  }
+
+  async continueFromCdn() {
+    if (this.#body) this.#counters.continuedCount++;
+    const origins = this.#hosts.listOrigins();
+    let cause = "the stream lacks it, and cdnUrl is not set";
+    for (const origin of origins) {
+      if (this.#hasEnded) return;
+      try {
+        await this.#downloadObject(origin, origin !== origins.at(-1));
+        return this.#endExchange();
+      } catch (error) {
+        if (!this.#hasEnded) this.#hosts.recordFailure(origin);
+        cause = `${origin}: ${describeError(error)}`;
+      }
+    }
+    if (this.#body && !this.#hasEnded) this.#counters.abortedCount++;
+    this.#endExchange(new TypeError(`Cannot load ${new URL(this.#request.url).pathname} (${cause})`));
+  }
+
+  /**
+   * @param {string} origin
+   * @param {boolean} hasBackup
+   */
+  async #downloadObject(origin, hasBackup) {
+    const controller = (this.#cdnRequest = new AbortController());
+    /** @type {<T>(operation: Promise<T>) => Promise<T>} */
+    const limitDuration = (operation) => {
+      const timer = setTimeout(() => controller.abort(), hasBackup ? FAILOVER_TIMEOUT_MS : IDLE_TIMEOUT_MS);
+      return operation.finally(() => clearTimeout(timer));
+    };
+    try {
+      const { url, headers, credentials, cache } = this.#request;
+      const { pathname, search } = new URL(url);
+      const options = { headers, credentials, cache, signal: controller.signal };
+      const response = await limitDuration(fetch(origin + pathname + search, options));
+      if (this.#body ? !response.ok : response.status >= 500 && hasBackup) {
+        throw new Error(`HTTP status ${response.status}`);
+      }
+      if (!this.#body) this.#sendHead(response, response.redirected ? response.url : url);
+      const reader = response.body?.getReader();
+      let prefix = joinBytes(this.#sentBlocks);
+      while (reader) {
+        const { done, value } = await limitDuration(reader.read());
+        if (done) break;
+        const knownBytes = prefix.subarray(0, value.length);
+        if (knownBytes.some((byte, index) => byte !== value[index])) throw new Error("it has another version");
+        prefix = prefix.subarray(knownBytes.length);
+        this.#counters.cdnBytes += value.length;
+        this.#sendBytes(value.subarray(knownBytes.length));
+      }
+      if (prefix.length > 0) throw new Error("it has a shorter version");
+    } finally {
+      controller.abort();
+    }
+  }
+
+  /**
+   * @param {{status: number, headers: HeadersInit}} head
+   * @param {string} url
+   */
+  #sendHead({ status, headers }, url) {
+    const body = new ReadableStream({
+      start: (controller) => void (this.#body = controller),
+      cancel: () => this.#endExchange(new DOMException("The response was cancelled", "AbortError")),
+    });
+    const response = new Response(BODILESS_STATUSES.includes(status) ? null : body, { status, headers });
+    this.#resolveResponse(Object.defineProperty(response, "url", { value: url }));
+  }
+
+  /** @param {Bytes} bytes */
+  #sendBytes(bytes) {
+    if (this.#hasEnded || bytes.length === 0) return;
+    this.#sentBlocks.push(bytes);
+    this.#body?.enqueue(bytes.slice()); // A player may transfer the buffer to a worker.
+  }
+
+  /** @param {unknown} [error] */
+  #endExchange(error) {
+    if (this.#hasEnded) return;
+    this.#hasEnded = true;
+    this.#cdnRequest.abort();
+    this.#handleEnd();
+    if (!this.#body) this.#rejectResponse(error);
+    else if (error) this.#body.error(error);
+    else this.#body.close();
+  }
+}
