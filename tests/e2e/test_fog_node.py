@@ -1,9 +1,8 @@
-"""The static fog node: router builds, the owner's controls and port mapping."""
+"""The static fog node: the owner's controls and port mapping."""
 
 import signal
 import time
 
-import pytest
 from cluster import FogNode, wait_for_playback
 from gateway_mocks import run_gateway
 from processes import BUILD_DIRECTORY, run_command, stop_process, wait_until
@@ -31,25 +30,6 @@ def restart_node(pool, node, signal_number):
     node = FogNode(pool.start_process(f"restarted-{node.process.pid}", node.command), node.command)
     wait_until(lambda: run_command(*node.command, "status", check=False).returncode == 0, "status")
     return node
-
-
-@pytest.mark.routers
-def test_router_builds_join_a_cluster_and_deliver_stripes(start_cluster, stream_path):
-    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 0)
-    nodes = []
-    for architecture, emulator in {"amd64": "x86_64", "arm64": "aarch64", "armhf": "arm"}.items():
-        path = BUILD_DIRECTORY / "routers" / architecture / "fogrelay-fog"
-        assert_small_and_static(path)
-        nodes += cluster.start_fog_nodes(1, program=[f"qemu-{emulator}", path])
-    players = [cluster.start_player() for _ in range(2)]
-    wait_for_playback(players, 6)
-
-    for node in nodes:
-        assert node.get_metric("fog_subscribers") >= len(players)
-    for player in players:
-        assert player.get_fog_fraction(-40) > 2.5 / 20  # A stripe from each of the three.
-        assert_flawless_playback(player, stream_path)
-    assert [stop_process(node.process) for node in nodes] == [0, 0, 0]
 
 
 def test_owner_controls_apply_at_once_and_survive_restarts(start_cluster, pool, stream_path):

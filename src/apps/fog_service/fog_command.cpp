@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/config/config_flags.h"
+#include "apps/fog_service/cpu_limit.h"
 #include "apps/fog_service/fog_config.h"
 #include "apps/fog_service/identity_store.h"
 #include "apps/fog_service/identity_updater.h"
@@ -104,10 +105,11 @@ class OwnerService {
  public:
   OwnerService(const FogFile& file, const std::filesystem::path& state_directory,
                const posix::FileDescriptor& directory, fog::ManagedNode& node,
-               posix::EventLoop& loop, const PortMapper& port_mapper)
+               posix::EventLoop& loop, const PortMapper& port_mapper, Bitrate cpu_limit)
       : controls_({.state_path = state_directory / "owner.toml",
                    .configured_upload_cap = file.config.upload_cap,
-                   .monthly_quota_bytes = file.monthly_quota_bytes},
+                   .monthly_quota_bytes = file.monthly_quota_bytes,
+                   .cpu_limit = cpu_limit},
                   node, posix::get_wall_time()),
         socket_(directory, controls_, [&node, &port_mapper] {
           MetricFormatter metrics;
@@ -158,10 +160,17 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   const auto node = std::make_unique<fog::ManagedNode>(
       file.config, FOGRELAY_VERSION, wrapper ? *wrapper : *endpoint, posix::get_monotonic_time());
   endpoint->set_role(*node);
+  const Bitrate cpu_limit = measure_cpu_limit();
+  if (cpu_limit < file.config.upload_cap) {
+    spdlog::warn("the CPU limits the upload to {:.1f} Mbit/s, which is below upload_mbps",
+                 8e-6 * cpu_limit.get_bytes_per_second());
+    node->set_upload_cap(cpu_limit);
+  }
   loop.add_metric_source([&endpoint](MetricSink& sink) { endpoint->collect_metrics(sink); });
   std::optional<OwnerService> owner_service;
   if (file.state_directory) {
-    owner_service.emplace(file, *file.state_directory, directory, *node, loop, port_mapper);
+    owner_service.emplace(file, *file.state_directory, directory, *node, loop, port_mapper,
+                          cpu_limit);
   }
   const std::shared_ptr<void> admin_server =
       file.admin_address ? hooks.start_admin_server(*file.admin_address, *node, loop) : nullptr;

@@ -36,7 +36,7 @@ OwnerControls::OwnerControls(OwnerOptions options, fog::FogNode& node, Duration 
       upload_cap_ = Bitrate::from_mbps(*mbps);
     }
   }
-  node_.set_upload_cap(get_upload_cap());
+  node_.set_upload_cap(std::min(get_upload_cap(), options_.cpu_limit));
   update_usage(wall_time);
 }
 
@@ -65,7 +65,7 @@ void OwnerControls::set_paused(bool is_paused) {
 
 void OwnerControls::set_upload_cap(std::optional<Bitrate> upload_cap) {
   upload_cap_ = upload_cap;
-  node_.set_upload_cap(get_upload_cap());
+  node_.set_upload_cap(std::min(get_upload_cap(), options_.cpu_limit));
   store_state(std::max(stored_byte_count_, usage_.get_byte_count()));
 }
 
@@ -77,9 +77,10 @@ void OwnerControls::store_exact_usage() {
 std::string OwnerControls::format_status() const {
   const std::optional<std::uint64_t>& quota = options_.monthly_quota_bytes;
   return fmt::format(
-      "state: {}\nupload_cap_mbps: {}\nmonth: {}-{:02}\nused_gb: {:.6f}\nmonthly_quota_gb: {}\n",
-      get_state_name(), to_mbps(get_upload_cap()), usage_.get_month() / 100,
-      usage_.get_month() % 100, to_gigabytes(usage_.get_byte_count()),
+      "state: {}\nupload_cap_mbps: {}\ncpu_limit_mbps: {:.1f}\nmonth: {}-{:02}\nused_gb: "
+      "{:.6f}\nmonthly_quota_gb: {}\n",
+      get_state_name(), to_mbps(get_upload_cap()), to_mbps(options_.cpu_limit),
+      usage_.get_month() / 100, usage_.get_month() % 100, to_gigabytes(usage_.get_byte_count()),
       quota ? fmt::to_string(to_gigabytes(*quota)) : "none");
 }
 

@@ -14,6 +14,7 @@ struct OwnerOptions {
   std::filesystem::path state_path;
   Bitrate configured_upload_cap;
   std::optional<std::uint64_t> monthly_quota_bytes;  // Per calendar month in UTC.
+  Bitrate cpu_limit{INT64_MAX};
 };
 
 // Each `wall_time` is the time since the Unix epoch.

@@ -91,9 +91,11 @@ void ProgramStore::clear_start_count() {
 }
 
 void ProgramStore::confirm_program() {
+  if (!get_ready_timeout()) return;
   State state = state_;
   state.ready_timeout_s = 0;
   write_state(state);
+  spdlog::info("confirmed program {:.12}", state_.selected_hash);
 }
 
 void ProgramStore::roll_back(std::string_view cause) {
