@@ -170,6 +170,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [deferred-input](deferred-input.md): Saving wake-ups by deferring input to the next timeout.
 - [scheduler-cost](scheduler-cost.md): Where the scheduler's memory and CPU time go. A rejected change is in [min-read-interval.patch](min-read-interval.patch).
 - [player-cpu](player-cpu.md): Bringing the player below 1% of a core.
+- [router-builds](router-builds.md): Static builds with musl, the cost of a packet, and weak CPUs.
+- [fog-updates](fog-updates.md): Signed updates in stages, with a rollback.
 - [fog-cpu-floor](fog-cpu-floor.md): The least CPU time that a fog node can use.
 
 ## Testing and source layout

@@ -21,7 +21,7 @@ the break. Seeds 34, 177 and 271 then had unlogged skips: a session that has sta
 
 | Cause | Seeds | Trace | Options |
 |---|---|---|---|
-| `ended` precedes the end record | 100010118, 100010187 | The edges are cut off from the origin at `end-match`. The player reports `gap` and `ended`, and the viewer exits 2 to 4 s later, before the next session has received the record. No edge had named the chunks | Withholding `ended` would leave viewers waiting whenever the origins are stopped. Omitting the restart delay would make the whole audience reconnect at once, and helps only if the partition has ended. The promise may have to say that `gap` is the log here |
+| `ended` precedes the end record | 100010118, 100010187 | The edges are cut off from the origin at `end-match`. The player reports `gap` and `ended`, and the viewer exits 2 to 4 s later, before the next session has received the record. No edge had named the chunks | We tried to withhold `ended` for the grace period. 100010187 then passes, but five tests fail, because viewers wait 15 s whenever the origins are stopped or a stream is renamed; it was reverted. Omitting the restart delay would make the whole audience reconnect at once, and helps only if the partition has ended. The promise may have to say that `gap` is the log here |
 | A start in the break, without a leader | 100011117 | The edges are cut off from the origin across `start-match`. Two chunks after the edge's latest one precede the command, and arrive expired. The player logs them | No record says when the operator gave the command. Sending `start-match` to the origins, like `end-match`, would shorten the leader's lag, but the player would also need the record before it logs |
 | A chunk without an age | 1295 | The only edge with the stream has 6% of its capacity. Its stripes arrive 2.8 s old, and its statuses do not arrive. The player can date a chunk only by its first stripe, and so skips it a playout deadline after that | A stripe carries no age. Adding one changes the wire format |
 

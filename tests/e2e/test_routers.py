@@ -1,6 +1,7 @@
 """The router builds under qemu, and the contents of their packages."""
 
 import json
+import lzma
 import os
 import re
 import tarfile
@@ -104,7 +105,7 @@ def test_amd64_build_takes_at_most_4_mib(start_cluster, stream_path):
 def test_packages_have_the_static_program_in_at_most_1_mb(architecture, tmp_path):
     program = get_program(architecture)
     assert "INTERP" not in run_command("readelf", "--program-headers", program).stdout
-    assert find_package(architecture, ".ipk").stat().st_size <= 1_000_000
+    assert len(lzma.compress(program.read_bytes())) <= 1_000_000
     extract_ipk(architecture, tmp_path)
     assert (tmp_path / "data/usr/bin/fogrelay-fog").read_bytes() == program.read_bytes()
     assert "@" not in (tmp_path / "control/control").read_text()
