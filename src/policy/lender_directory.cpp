@@ -1,8 +1,10 @@
 #include "policy/lender_directory.h"
 
 #include <algorithm>
-#include <span>
+#include <cmath>
 #include <utility>
+
+#include "base/map_lookup.h"
 
 namespace fogrelay::inline policy {
 namespace {
@@ -12,27 +14,14 @@ namespace {
 constexpr double surplus_tolerance = 0.05;
 constexpr double max_idle_utilization = 0.8;
 
-bool is_below(const PoolReport& report, double utilization) {
-  return static_cast<double>(report.needed_count) <
-         utilization * static_cast<double>(report.slot_count);
-}
+// A lender's share of free slots must exceed the borrower's by these two, or pools that fill up
+// together would all borrow from each other.
+constexpr double min_free_ratio = 1.5;
+constexpr double min_free_difference = 0.02;
 
-std::span<GroupSupply> get_usable_groups(PoolReport& report,
-                                         const LenderDirectory::Demand& demand) {
-  if (demand.last_group >= report.groups.size()) return {};
-  return std::span{report.groups}.first(demand.last_group + 1).subspan(demand.first_group);
-}
-
-// Counts at most one stripe per node as taken. Returns how many of `stripe_count` remain.
-std::uint32_t take_slots(PoolReport& report, const LenderDirectory::Demand& demand,
-                         std::uint32_t stripe_count) {
-  for (GroupSupply& group : get_usable_groups(report, demand)) {
-    const std::uint32_t count = std::min({stripe_count, group.free_count, group.node_count});
-    group.free_count -= count;
-    report.needed_count += count;
-    stripe_count -= count;
-  }
-  return stripe_count;
+double get_pool_utilization(const PoolReport& report) {
+  return static_cast<double>(report.needed_count) /
+         std::max(static_cast<double>(report.slot_count), 1.0);
 }
 
 }  // namespace
@@ -49,50 +38,76 @@ void LenderDirectory::update_pool(std::uint32_t site_id, PoolReport report, Dura
                                   TimePoint expiry_time) {
   const auto pool = std::ranges::find(pools_, site_id, &Pool::site_id);
   if (pool == pools_.end()) return;
-  *pool = {site_id, std::min(pool->distance, rtt), expiry_time, std::move(report)};
+  *pool = {site_id, std::min(pool->distance, rtt), expiry_time, pool->request_time,
+           std::move(report)};
   std::rotate(std::ranges::upper_bound(pools_.begin(), pool, pool->distance, {}, &Pool::distance),
               pool, pool + 1);
 }
 
-std::vector<std::uint32_t> LenderDirectory::choose_lenders(TimePoint now, const Demand& demand,
-                                                           const PoolReport& own_report,
-                                                           Random& random) {
-  std::vector<Pool*> lenders;
-  std::vector<Pool*> silent_pools;
-  for (Pool& pool : pools_) {
-    if (demand.is_revocable &&
-        (now >= pool.expiry_time || !is_below(pool.report, max_idle_utilization)))
-      continue;
-    if (now >= pool.expiry_time) {
-      silent_pools.push_back(&pool);
-    } else if (std::ranges::any_of(get_usable_groups(pool.report, demand),
-                                   [](const GroupSupply& group) { return group.free_count > 0; })) {
-      lenders.push_back(&pool);
+bool LenderDirectory::has_lender(TimePoint now, const Shortfall& shortfall) const {
+  return std::ranges::any_of(
+      pools_, [&](const Pool& pool) { return find_supply(now, pool, shortfall).has_value(); });
+}
+
+std::vector<LenderDirectory::Loan> LenderDirectory::plan_loans(TimePoint now, Shortfall shortfall,
+                                                               const PoolReport& own_report) {
+  const double mean_utilization = get_utilization(now, own_report);
+  const double surplus_limit = mean_utilization + surplus_tolerance * (1 - mean_utilization);
+  std::vector<Loan> loans;
+  for (const bool takes_only_surplus : {true, false}) {
+    for (Pool& pool : pools_) {
+      if (loans.size() == max_loan_count) break;
+      const std::optional<Supply> supply = find_supply(now, pool, shortfall);
+      if (!supply) continue;
+      const double utilization = get_pool_utilization(pool.report);
+      const double surplus_count =
+          (1 - utilization / surplus_limit) * supply->slot_count - supply->lent_free_count;
+      if (takes_only_surplus && surplus_count <= 0) continue;
+      const double demand_count = takes_only_surplus ? std::min(shortfall.slot_count, surplus_count)
+                                  : utilization < max_idle_utilization
+                                      ? shortfall.slot_count
+                                      : shortfall.urgent_slot_count;
+      Loan loan{.site_id = pool.site_id,
+                .slot_count = std::clamp(demand_count, 0.0, supply->free_count),
+                .node_count = std::clamp(shortfall.node_count, 0.0, supply->node_count)};
+      if (loan.slot_count == 0 && loan.node_count == 0) continue;
+      const double node_size = supply->free_count / supply->node_count;
+      loan.expected_node_count = std::ceil(std::max(loan.node_count, loan.slot_count / node_size));
+      loan.expected_slot_count = loan.expected_node_count * node_size;
+      shortfall.slot_count -= loan.expected_slot_count;
+      shortfall.urgent_slot_count -= loan.expected_slot_count;
+      shortfall.node_count -= loan.expected_node_count;
+      pool.request_time = now;
+      loans.push_back(loan);
     }
   }
-  if (demand.is_repeated && lenders.size() > max_lender_count) {
-    // The free slots of the nearest pools may all be at nodes that this player cannot use.
-    const auto offset = static_cast<std::ptrdiff_t>(random.generate_integer() % lenders.size());
-    std::ranges::rotate(lenders, lenders.begin() + offset);
-  } else {
-    const double utilization = get_utilization(now, own_report);
-    const double limit = utilization + surplus_tolerance * (1 - utilization);
-    std::ranges::stable_partition(lenders,
-                                  [&](const Pool* pool) { return is_below(pool->report, limit); });
-  }
-  // A scheduler that this one cannot reach may still serve players.
-  if (lenders.size() < max_lender_count && !silent_pools.empty()) {
-    lenders.push_back(silent_pools[random.generate_integer() % silent_pools.size()]);
-  }
-  lenders.resize(std::min(lenders.size(), max_lender_count));
+  return loans;
+}
 
-  std::vector<std::uint32_t> site_ids;
-  std::uint32_t stripe_count = demand.stripe_count;
-  for (Pool* pool : lenders) {
-    stripe_count = take_slots(pool->report, demand, stripe_count);
-    site_ids.push_back(pool->site_id);
+std::optional<LenderDirectory::Supply> LenderDirectory::find_supply(TimePoint now, const Pool& pool,
+                                                                    const Shortfall& shortfall) {
+  if (now >= pool.expiry_time || now - pool.request_time < min_request_interval ||
+      shortfall.last_group >= pool.report.groups.size()) {
+    return std::nullopt;
   }
-  return site_ids;
+  Supply supply;
+  for (std::size_t index = shortfall.first_group; index <= shortfall.last_group; ++index) {
+    const GroupSupply& group = pool.report.groups[index];
+    supply.node_count += group.node_count;
+    supply.free_count += group.free_count;
+    supply.lent_free_count += group.lent_free_count;
+    supply.slot_count += group.slot_count;
+  }
+  if (shortfall.node_count <= 0 &&
+      supply.free_count <=
+          (min_free_ratio * shortfall.free_fraction + min_free_difference) * supply.slot_count) {
+    return std::nullopt;
+  }
+  if (const GroupSupply* borrowed = find_value(shortfall.borrowed_supplies, pool.site_id)) {
+    supply.node_count -= borrowed->node_count;
+    supply.free_count -= borrowed->free_count;
+  }
+  return supply.node_count > 0 && supply.free_count > 0 ? std::optional{supply} : std::nullopt;
 }
 
 std::size_t LenderDirectory::count_silent_pools(TimePoint now) const {

@@ -62,11 +62,18 @@ GroupRange get_usable_groups(const Address& player_address, NatType player_nat) 
 const FogEntry& FogPool::handle_heartbeat(TimePoint now, PeerIndex peer, std::uint64_t node_id,
                                           const Heartbeat& heartbeat, bool is_eligible,
                                           bool is_demoted, const Home& home) {
+  std::uint32_t issued_serial = 0;  // Serials last as long as the channel.
   if (const FogEntry* previous = find_node(node_id);
-      previous != nullptr && previous->peer != peer) {
+      previous != nullptr &&
+      (previous->peer != peer ||
+       (heartbeat.send_time >= previous->node_time &&
+        previous->lender_site_id.has_value() != heartbeat.lender_site_id.has_value()))) {
+    if (previous->peer == peer) issued_serial = previous->issued_serial;
     remove_node(node_id, previous->peer);
   }
-  if (!entries_.contains(node_id)) entries_.emplace(node_id, std::make_unique<FogEntry>());
+  if (!entries_.contains(node_id))
+    entries_.emplace(node_id, std::make_unique<FogEntry>(
+                                  FogEntry{.issued_serial = issued_serial, .use_time = now}));
   FogEntry& entry = *entries_.at(node_id);
   if (heartbeat.send_time < entry.node_time) return entry;
   count_entry(entry, -1);
@@ -75,6 +82,9 @@ const FogEntry& FogPool::handle_heartbeat(TimePoint now, PeerIndex peer, std::ui
   entry.address = home.address;
   if (heartbeat.mapped_port != 0) entry.address.port = heartbeat.mapped_port;
   entry.node_time = heartbeat.send_time;
+  entry.lender_site_id = heartbeat.lender_site_id;
+  entry.borrower_site_ids = heartbeat.borrower_site_ids;
+  entry.borrower_site_ids.resize(std::min(entry.borrower_site_ids.size(), max_borrower_count));
   if (entry.scopes.front() == nullptr || entry.location != home.location) {
     leave_scopes(entry);
     entry.location = home.location;
@@ -93,7 +103,14 @@ const FogEntry& FogPool::handle_heartbeat(TimePoint now, PeerIndex peer, std::ui
   update_tickets(now, entry, heartbeat);
   entry.is_demoted = is_demoted || entry.unredeemed_count >= unreachable_ticket_count;
   count_entry(entry, 1);
-  update_stripes(now, entry, heartbeat);
+  if (entry.lender_site_id) {
+    // The lender assigns the stripes.
+    entry.ready_stripe_indices = heartbeat.stripe_indices;
+    entry.ready_stripe_indices.resize(
+        std::min<std::size_t>(heartbeat.stripe_indices.size(), max_stripes_per_node));
+  } else {
+    update_stripes(now, entry, heartbeat);
+  }
   update_listings(entry);
   return entry;
 }
@@ -124,6 +141,7 @@ Ticket FogPool::issue_ticket(TimePoint now, FogEntry& entry, std::uint8_t stripe
   const std::uint32_t size = whole_slot_size - std::min(request.slot_discount, max_slot_discount);
   entry.pending_tickets.push_back({++entry.issued_serial, is_revocable, now, size});
   entry.stream_index = request.stream_index;
+  entry.use_time = now;
   count_entry(entry, -1);
   count_ticket(entry, entry.pending_tickets.back());
   count_entry(entry, 1);
@@ -149,7 +167,21 @@ void FogPool::widen_nodes(TimePoint now, const std::vector<FogEntry*>& entries,
     if (++best->second < entry.requested_width) continue;
     entry.requested_width = best->second;
     entry.width_request_time = now;
-    entry.width_request_node_count = totals_.node_count;
+    entry.width_request_node_count = own_totals_.node_count;
+  }
+}
+
+void FogPool::add_borrower(std::uint64_t node_id, std::uint32_t site_id) {
+  FogEntry& entry = *entries_.at(node_id);
+  count_entry(entry, -1);
+  entry.borrower_site_ids.push_back(site_id);
+  count_entry(entry, 1);
+}
+
+void FogPool::record_report(TimePoint now, const ReceiverReport& report) {
+  if (totals_.node_count == own_totals_.node_count) return;  // Only a loan ends by use_time.
+  for (const SourceReport& source : report.sources) {
+    if (FogEntry* entry = find_node(source.node_id)) entry->use_time = now;
   }
 }
 
@@ -160,7 +192,7 @@ FogEntry* FogPool::find_node(std::uint64_t node_id) {
 
 std::vector<const Scope*> FogPool::find_scopes(const Location& location) const {
   std::vector<const Scope*> scopes;
-  for (const ScopeKey& key : get_scope_keys(location)) {
+  for (const ScopeKey& key : get_scope_keys(location, false)) {
     const auto scope = scopes_.find(key);
     // A scope with no further member would only be scanned twice.
     if (scope != scopes_.end() &&
@@ -168,24 +200,24 @@ std::vector<const Scope*> FogPool::find_scopes(const Location& location) const {
       scopes.push_back(&scope->second);
     }
   }
+  const auto borrowed = scopes_.find(get_scope_keys(location, true).front());
+  if (borrowed != scopes_.end() && std::ranges::count(scopes, &borrowed->second) == 0)
+    scopes.insert(scopes.end() - 1, &borrowed->second);
   return scopes;
 }
 
 PoolReport FogPool::make_report() const {
-  PoolReport report{
-      .slot_count = static_cast<std::uint64_t>(totals_.slot_count),
-      .needed_count = static_cast<std::uint64_t>(totals_.slot_count - totals_.free_count)};
-  for (const Totals& group : group_totals_) {
-    report.groups.push_back(
-        {static_cast<std::uint32_t>(group.node_count - group.full_node_count),
-         static_cast<std::uint32_t>(std::min<std::int64_t>(group.free_count, UINT32_MAX))});
-  }
-  return report;
+  return {
+      .slot_count = static_cast<std::uint64_t>(own_totals_.slot_count),
+      .needed_count = static_cast<std::uint64_t>(own_totals_.slot_count - own_totals_.free_count),
+      .groups = {lendable_supplies_.begin(), lendable_supplies_.end()}};
 }
 
+// The own nodes come first, so borrowed ones do not reduce their shares.
 double FogPool::get_stripe_share(const FogEntry& entry) const {
+  const Totals& totals = entry.lender_site_id ? totals_ : own_totals_;
   return static_cast<double>(data_stripe_count) * entry.slot_count /
-         static_cast<double>(std::max<std::int64_t>(totals_.slot_count, 1));
+         static_cast<double>(std::max<std::int64_t>(totals.slot_count, 1));
 }
 
 std::size_t FogPool::get_isp_width(const FogEntry& entry) const {
@@ -199,47 +231,61 @@ std::size_t FogPool::get_isp_width(const FogEntry& entry) const {
                                max_stripes_per_node);
 }
 
-double FogPool::get_idle_slots_per_player() const {
-  const auto needed_count = static_cast<double>(totals_.needed_count + data_stripe_count);
-  const double idle_count =
-      max_extra_utilization * static_cast<double>(totals_.slot_count) - needed_count;
-  return idle_count / needed_count * data_stripe_count;
+double FogPool::Totals::get_idle_slots_per_player() const {
+  const auto used_count = static_cast<double>(needed_count + data_stripe_count);
+  const double idle_count = max_extra_utilization * static_cast<double>(slot_count) - used_count;
+  return idle_count / used_count * data_stripe_count;
 }
 
 std::uint32_t FogPool::get_extra_target() const {
   if (!settings_.parity_stripes) return 0;
   return static_cast<std::uint32_t>(
-      std::clamp<double>(get_idle_slots_per_player(), 0, settings_.max_extra_stripes));
+      std::clamp<double>(totals_.get_idle_slots_per_player(), 0, settings_.max_extra_stripes));
 }
 
 void FogPool::count_entry(const FogEntry& entry, int sign) {
   if (entry.slot_count == 0) return;
   for (Scope* scope : entry.scopes) scope->slot_count += sign * std::int64_t{entry.slot_count};
-  for (Totals* totals : {&totals_, &group_totals_.at(entry.get_group())}) {
-    totals->node_count += sign;
-    totals->slot_count += sign * std::int64_t{entry.slot_count};
-    totals->needed_count += sign * std::int64_t{entry.needed_count};
-    totals->revocable_count += sign * std::int64_t{entry.revocable_count};
-    totals->free_count += sign * std::int64_t{entry.get_free_count()};
-    totals->full_node_count += entry.get_free_count() == 0 ? sign : 0;
-  }
+  const auto add_entry = [&](Totals& totals) {
+    totals.node_count += sign;
+    totals.slot_count += sign * std::int64_t{entry.slot_count};
+    totals.needed_count += sign * std::int64_t{entry.needed_count};
+    totals.revocable_count += sign * std::int64_t{entry.revocable_count};
+    totals.free_count += sign * std::int64_t{entry.get_free_count()};
+    totals.full_node_count += entry.get_free_count() == 0 ? sign : 0;
+  };
+  const std::size_t group = entry.get_group();
+  add_entry(totals_);
+  add_entry(group_totals_.at(group));
+  if (entry.lender_site_id) return;
+  add_entry(own_totals_);
+  add_entry(own_group_totals_.at(group));
+  GroupSupply& supply = lendable_supplies_.at(group);
+  const auto factor = static_cast<std::uint32_t>(sign);  // The arithmetic is modular.
+  supply.slot_count += factor * entry.slot_count;
+  if (!entry.is_lendable()) return;
+  supply.node_count += factor;
+  supply.free_count += factor * entry.get_free_count();
+  if (!entry.borrower_site_ids.empty()) supply.lent_free_count += factor * entry.get_free_count();
 }
 
-std::array<FogPool::ScopeKey, scope_count> FogPool::get_scope_keys(Location location) const {
+std::array<FogPool::ScopeKey, scope_count> FogPool::get_scope_keys(Location location,
+                                                                   bool is_borrowed) const {
   if (!settings_.prefer_same_site) location = {};
+  if (is_borrowed) location.site_id.reset();
   return {{{0, {.site_id = location.site_id, .isp_id = location.isp_id}},
            {1, {.site_id = location.site_id}},
            {2, {}}}};
 }
 
 void FogPool::join_scopes(FogEntry& entry) {
-  std::ranges::transform(get_scope_keys(entry.location), entry.scopes.begin(),
-                         [&](const ScopeKey& key) { return &scopes_[key]; });
+  std::ranges::transform(get_scope_keys(entry.location, entry.lender_site_id.has_value()),
+                         entry.scopes.begin(), [&](const ScopeKey& key) { return &scopes_[key]; });
   for (Scope* scope : entry.scopes) ++scope->member_count;
 }
 
 void FogPool::leave_scopes(FogEntry& entry) {
-  for (const ScopeKey& key : get_scope_keys(entry.location)) {
+  for (const ScopeKey& key : get_scope_keys(entry.location, entry.lender_site_id.has_value())) {
     Scope* scope = std::exchange(entry.scopes.at(key.first), nullptr);
     move_listing(entry, entry.listings.at(key.first), nullptr, 0);
     move_listing(entry, entry.idle_listings.at(key.first), nullptr, 0);
@@ -248,7 +294,8 @@ void FogPool::leave_scopes(FogEntry& entry) {
 }
 
 void FogPool::update_listings(FogEntry& entry) {
-  const bool has_slot = entry.get_free_count() > 0 && !entry.ready_stripe_indices.empty();
+  const bool has_slot =
+      entry.get_free_count() > entry.foreign_free_count && !entry.ready_stripe_indices.empty();
   const std::uint32_t used_count = entry.needed_count + entry.revocable_count;
   const bool has_idle_slot =
       has_slot && !entry.is_demoted && used_count + 1 < max_extra_utilization * entry.slot_count;
@@ -281,6 +328,9 @@ void FogPool::update_tickets(TimePoint now, FogEntry& entry, const Heartbeat& he
   });
   entry.needed_count = std::min(heartbeat.needed_count, max_reported_slot_count);
   entry.revocable_count = std::min(heartbeat.revocable_count, max_reported_slot_count);
+  // The node's schedulers get equal shares. They round up, so that none strands the last slot.
+  const auto borrower_count = static_cast<std::uint32_t>(entry.borrower_site_ids.size());
+  entry.foreign_free_count = entry.get_free_count() * borrower_count / (borrower_count + 1);
   for (const FogEntry::PendingTicket& ticket : entry.pending_tickets) count_ticket(entry, ticket);
 }
 
@@ -302,7 +352,7 @@ void FogPool::update_stripes(TimePoint now, FogEntry& entry, const Heartbeat& he
 
   if (now - entry.width_request_time > width_request_lifetime) entry.requested_width = 0;
   // New nodes may have ended the shortage since the request, or other players may fill this node.
-  const bool has_pool_grown = totals_.node_count > entry.width_request_node_count;
+  const bool has_pool_grown = own_totals_.node_count > entry.width_request_node_count;
   const auto useful_width =
       static_cast<std::size_t>(entry.get_free_count() / min_free_slots_per_stripe);
   entry.requested_width =

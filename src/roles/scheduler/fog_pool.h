@@ -5,7 +5,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
+#include <utility>
 
+#include "policy/lender_directory.h"
 #include "policy/reachability.h"
 #include "transport/channel.h"
 
@@ -50,7 +52,8 @@ enum class Tier : std::uint8_t {
   demoted,
   idle,  // The preferred nodes that can also take a revocable subscription.
 };
-// The nodes that have a location's site and ISP, those that have its site, and all.
+// The nodes that have a location's site and ISP, those that have its site, and all. Borrowed nodes
+// count as one further site.
 inline constexpr std::size_t scope_count = 3;
 
 struct Scope {
@@ -102,6 +105,10 @@ struct FogEntry {
   TimePoint width_request_time = infinite_past;
   std::int64_t width_request_node_count = 0;  // Of the pool, at that time.
   bool is_demoted = false;
+  std::optional<std::uint32_t> lender_site_id;  // Set if the node is borrowed.
+  std::vector<std::uint32_t> borrower_site_ids;
+  std::uint32_t foreign_free_count = 0;  // The free slots that the node's other schedulers assign.
+  TimePoint use_time;  // Of its registration, its last ticket, or the last report on it.
   std::array<Scope*, scope_count> scopes{};
   std::array<Listing, scope_count> listings;
   std::array<Listing, scope_count> idle_listings;
@@ -111,6 +118,11 @@ struct FogEntry {
   }
   [[nodiscard]] std::uint32_t get_free_count() const {
     return slot_count - std::min(slot_count, needed_count);
+  }
+  [[nodiscard]] bool is_lendable() const {
+    constexpr std::uint32_t min_free_count = 3;  // Fewer do not repay the heartbeats.
+    return get_free_count() >= min_free_count && !is_demoted &&
+           borrower_site_ids.size() < max_borrower_count;
   }
 };
 
@@ -137,6 +149,13 @@ class FogPool {
   void widen_nodes(TimePoint now, const std::vector<FogEntry*>& entries,
                    std::size_t stripe_count) const;
 
+  // Until its next heartbeat, the node counts as lent to `site_id`.
+  void add_borrower(std::uint64_t node_id, std::uint32_t site_id);
+  void record_report(TimePoint now, const ReceiverReport& report);
+
+  void visit_nodes(const auto& visit) const {
+    for (const auto& [node_id, entry] : entries_) visit(std::as_const(*entry));
+  }
   [[nodiscard]] FogEntry* find_node(std::uint64_t node_id);
   // The scopes of `location` that have nodes, from the narrowest to the whole pool.
   [[nodiscard]] std::vector<const Scope*> find_scopes(const Location& location) const;
@@ -144,7 +163,6 @@ class FogPool {
   [[nodiscard]] double get_stripe_share(const FogEntry& entry) const;
   // How many stripes the node should supply to each player of its site and ISP.
   [[nodiscard]] std::size_t get_isp_width(const FogEntry& entry) const;
-  [[nodiscard]] double get_idle_slots_per_player() const;
   // Revocable stripes per player that the idle slots allow.
   [[nodiscard]] std::uint32_t get_extra_target() const;
 
@@ -155,15 +173,21 @@ class FogPool {
     std::int64_t revocable_count = 0;
     std::int64_t free_count = 0;
     std::int64_t full_node_count = 0;
+
+    [[nodiscard]] double get_idle_slots_per_player() const;
   };
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
+  [[nodiscard]] const Totals& get_own_totals() const {
+    return own_totals_;
+  }  // Without borrowed nodes.
   [[nodiscard]] const Totals& get_group_totals(std::size_t group) const {
     return group_totals_.at(group);
   }
+  // These two are of the own nodes.
   [[nodiscard]] std::int64_t count_free_slots(Reachability reachability) const {
     const auto index = static_cast<std::size_t>(reachability);
-    return group_totals_.at(index).free_count +
-           group_totals_.at(reachability_count + index).free_count;
+    return own_group_totals_.at(index).free_count +
+           own_group_totals_.at(reachability_count + index).free_count;
   }
   [[nodiscard]] PoolReport make_report() const;
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
@@ -171,7 +195,8 @@ class FogPool {
  private:
   using ScopeKey = std::pair<std::size_t, Location>;  // With its index in FogEntry::scopes.
   void count_entry(const FogEntry& entry, int sign);
-  [[nodiscard]] std::array<ScopeKey, scope_count> get_scope_keys(Location location) const;
+  [[nodiscard]] std::array<ScopeKey, scope_count> get_scope_keys(Location location,
+                                                                 bool is_borrowed) const;
   void join_scopes(FogEntry& entry);
   void leave_scopes(FogEntry& entry);
   static void update_listings(FogEntry& entry);
@@ -187,6 +212,9 @@ class FogPool {
   std::array<std::uint32_t, stripe_index_count> holder_counts_{};
   Totals totals_;
   std::array<Totals, candidate_group_count> group_totals_;
+  Totals own_totals_;
+  std::array<Totals, candidate_group_count> own_group_totals_;
+  std::array<GroupSupply, candidate_group_count> lendable_supplies_;
 };
 
 }  // namespace fogrelay::scheduler

@@ -27,11 +27,9 @@ Matcher::Matcher(const Settings& settings, FogPool& pool, TimePoint now,
       usable_mask_(~request.unreachable_mask) {
   for (const std::uint8_t index : request.held_stripe_indices) held_indices_.set(index);
   for (const std::uint64_t node_id : request.held_node_ids) {
-    if (const FogEntry* entry = pool.find_node(node_id)) {
-      held_nodes_.emplace_back(node_id, entry->location);
-    } else {
-      remote_node_ids_.push_back(node_id);
-    }
+    const FogEntry* entry = pool.find_node(node_id);
+    if (entry != nullptr) held_nodes_.emplace_back(node_id, entry->location);
+    if (entry == nullptr || entry->lender_site_id) remote_node_ids_.push_back(node_id);
   }
 }
 
@@ -50,7 +48,7 @@ std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
   match_needed(needed_count, false);
   if (matches_.size() < needed_count && is_at_disclosure_limit_) match_disclosed(needed_count);
   if (matches_.size() < needed_count) {
-    request_widths(needed_count - matches_.size());
+    if (!defers_widening_) request_widths(needed_count - matches_.size());
     for (std::size_t path_class = 0; path_class < path_class_count; ++path_class) {
       usable_mask_ = request_.trial_mask & (1U << path_class);
       if (usable_mask_ != 0) match_needed(std::min(needed_count, matches_.size() + 1), false);
@@ -165,9 +163,11 @@ void Matcher::mark_replacements(const std::vector<std::uint64_t>& node_ids) {
 }
 
 void Matcher::match_replacements(std::size_t max_count) {
-  if (pool_.get_idle_slots_per_player() < 1) return;
+  if (pool_.get_own_totals().get_idle_slots_per_player() < 1) return;
   const std::size_t count = std::min(get_replacement_limit(max_count), remote_node_ids_.size());
+  takes_borrowed_nodes_ = false;
   for (const bool should_spread : {true, false}) match_tier(Tier::preferred, count, should_spread);
+  takes_borrowed_nodes_ = true;
   mark_replacements(remote_node_ids_);
 }
 
@@ -192,10 +192,10 @@ void Matcher::request_widths(std::size_t missing_count) {
     });
     return pool_.widen_nodes(now_, entries, missing_count);
   }
-  // Until lenders have failed the player, any full node counts as usable: the player then lacks
+  // Until loans have failed the player, any full node counts as usable: the player then lacks
   // slots, which more stripes do not add.
   const auto full_count = static_cast<std::size_t>(pool_.get_totals().full_node_count);
-  if (pool_.get_idle_slots_per_player() >= 1 && missing_count > full_count) {
+  if (pool_.get_totals().get_idle_slots_per_player() >= 1 && missing_count > full_count) {
     pool_.widen_nodes(now_, entries, missing_count - full_count);
   }
 }
@@ -271,6 +271,7 @@ std::uint8_t Matcher::get_path_class(const FogEntry& entry) const {
 
 bool Matcher::is_usable(const FogEntry& entry) const {
   return now_ - entry.alive_time < FogPool::liveness_timeout &&
+         (takes_borrowed_nodes_ || !entry.lender_site_id) &&
          (entry.accepts_browsers || player_.address.transport != Transport::webrtc) &&
          (usable_mask_ >> get_path_class(entry) & 1) != 0 &&
          std::ranges::count(request_.excluded_node_ids, entry.node_id) == 0;
@@ -286,7 +287,9 @@ std::vector<FogEntry*> Matcher::find_scarce_nodes() const {
     }
   }
   // If every node is usable, the pool is still filling, and sets the widths itself.
-  return std::ssize(entries) < pool_.get_totals().node_count ? entries : std::vector<FogEntry*>{};
+  if (std::ssize(entries) == pool_.get_totals().node_count) return {};
+  std::erase_if(entries, [](const FogEntry* entry) { return entry->lender_site_id.has_value(); });
+  return entries;
 }
 
 // A node moves to the request's stream only if it is idle, or much emptier than the pool.

@@ -18,11 +18,11 @@ struct Match {
 };
 
 // Takes only nodes that the player can reach. Prefers, in this order: a spread over failure
-// domains; nodes that are not demoted; nodes of the player's site and ISP, then of its site; nodes
-// that are hard to reach, which saves the others for players who can use no other; the emptiest
-// nodes. Nodes that are easy to reach come last wherever they are, once they are the fuller ones.
-// Once they are exhausted, even the spread and the demotion yield, and players that hold them are
-// moved to harder nodes.
+// domains; nodes that are not demoted; nodes of the player's site and ISP, then of its site, then
+// borrowed nodes of its ISP; nodes that are hard to reach, which saves the others for players who
+// can use no other; the emptiest nodes. Nodes that are easy to reach come last wherever they are,
+// once they are the fuller ones. Once they are exhausted, even the spread and the demotion yield,
+// and players that hold them are moved to harder nodes.
 class Matcher {
  public:
   // The references must outlive *this.
@@ -34,9 +34,11 @@ class Matcher {
     disclosure_limiter_ = &limiter;
     account_id_ = account_id;
   }
-  // Call if this is the pool of the player's site. While it has idle slots, it then replaces the
-  // stripes that the player takes from other pools.
+  // Call if this is the pool of the player's site. While its own nodes have idle slots, they then
+  // replace the stripes that the player takes from borrowed nodes and from other pools.
   void replace_remote_nodes() { replaces_remote_nodes_ = true; }
+  // Call while borrowed nodes are about to register, which cost no further feeds.
+  void defer_widening() { defers_widening_ = true; }
   // The player takes this slot of its predecessor first, although it is not free.
   void inherit_slot(std::uint64_t node_id, std::uint8_t stripe_index) {
     inherited_slots_.emplace_back(node_id, stripe_index);
@@ -82,8 +84,10 @@ class Matcher {
   PathClassMask usable_mask_;
   std::bitset<stripe_index_count> held_indices_;
   std::vector<std::pair<std::uint64_t, Location>> held_nodes_;
-  std::vector<std::uint64_t> remote_node_ids_;  // Held, and not in this pool.
+  std::vector<std::uint64_t> remote_node_ids_;  // Held, and borrowed or not in this pool.
   bool replaces_remote_nodes_ = false;
+  bool takes_borrowed_nodes_ = true;
+  bool defers_widening_ = false;
   std::vector<std::pair<std::uint64_t, std::uint8_t>> inherited_slots_;
   std::vector<Match> matches_;
   DisclosureLimiter* disclosure_limiter_ = nullptr;

@@ -13,6 +13,8 @@
 #include "roles/scheduler/pool_exchange.h"
 #include "roles/scheduler/reputation.h"
 #include "roles/scheduler/request_gate.h"
+#include "roles/scheduler/slot_borrower.h"
+#include "roles/scheduler/slot_lender.h"
 #include "roles/scheduler/stream_service.h"
 #include "roles/scheduler/traffic_meter.h"
 #include "transport/site_list.h"
@@ -30,11 +32,15 @@ constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
 constexpr Duration max_receipt_gap = 1s;  // Between the reports of that handover.
 constexpr Duration max_handover_extension = 30s;
 constexpr std::size_t max_grant_size = 96;  // With IPv6, and its share of the other fields.
-// Assignment::site_id and receipt_key, and either its lenders or the nodes that its grants replace.
-constexpr std::size_t max_referral_size = 108;
+// Assignment::site_id, receipt_key and retry_after, and the nodes that its grants replace.
+constexpr std::size_t max_header_size = 108;
 constexpr double max_credit_rate = RequestGate::max_request_rate;  // Of messages with receipts.
 // After an answer that lacks stripes. Only heartbeats can change the next one.
 constexpr Duration shortage_retry_delay = 250ms;
+constexpr Duration loan_retry_delay = 400ms;  // The same while borrowed nodes register.
+// A borrowed node is returned once it has had no ticket and no report for this many report
+// intervals.
+constexpr std::int64_t loan_idle_interval_count = 4;
 constexpr std::size_t max_listed_node_count = 128;
 
 ChannelServerOptions make_server_options(const SchedulerConfig& config) {
@@ -125,7 +131,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   [[nodiscard]] bool is_ready() const override { return !is_draining_; }
 
   void collect_metrics(MetricSink& sink) const override {
-    const FogPool::Totals& totals = pool_.get_totals();
+    const FogPool::Totals& totals = pool_.get_own_totals();
     sink.add_count("scheduler_fog_nodes", "Assignable fog nodes.", totals.node_count);
     sink.add_count("scheduler_slots", "Subscriptions that those nodes can carry.",
                    totals.slot_count);
@@ -151,8 +157,10 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                    "Assignment requests that got a retry time because of an overload.",
                    refusal_count_);
     sink.add_count("scheduler_tickets_total", "Tickets issued.", ticket_count_);
-    sink.add_count("scheduler_referrals_total", "Answers that named other pools as lenders.",
-                   referral_count_);
+    sink.add_count("scheduler_borrowed_nodes", "Assignable fog nodes of other pools.",
+                   pool_.get_totals().node_count - totals.node_count);
+    sink.add_count("scheduler_loan_requests_total", "Requests for fog nodes of other pools.",
+                   borrower_.get_request_count());
     sink.add_count("scheduler_silent_peers", "Other schedulers whose free slots are unknown.",
                    lenders_.count_silent_pools(sweep_time_ - sweep_interval));
     sink.add_count("scheduler_prefixes", "Prefixes in the prefix table.",
@@ -239,6 +247,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       if (sender.role == PeerRole::fog) handle_heartbeat(now, peer, *heartbeat);
     } else if (const auto* poll = std::get_if<PoolReport>(&*message)) {
       if (sender.role == PeerRole::server) handle_poll(peer, *poll);
+    } else if (const auto* loan = std::get_if<LoanRequest>(&*message)) {
+      if (sender.role == PeerRole::server) handle_loan_request(*loan);
     } else if (const auto* requests = std::get_if<QuotaTransfer>(&*message)) {
       if (sender.role == PeerRole::server) grant_quotas(now, peer, *requests);
     } else if (sender.role != PeerRole::viewer) {
@@ -249,6 +259,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       if (try_consume_report(now, peer) &&
           gate_.try_accept_message(now, config_.get_input_delay())) {
         reputation_.handle_report(now, sender.id, *report);
+        pool_.record_report(now, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
         traffic_.handle_report(
             locate_home(sender.address, listed, {.site_id = report->site_id}).location, *report,
@@ -284,9 +295,28 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     server_.send_message(peer, encode_control_message(status));
   }
 
+  // A player sends all to one scheduler, which forwards those of borrowed nodes.
   void handle_final_receipts(TimePoint now, PeerIndex peer, const FinalReceipts& receipts) {
-    if (try_consume_receipts(now, peer))
-      ledger_.handle_final_receipts(now, config_.get_wall_time(now), receipts);
+    const bool is_forwarded = server_.get_peer(peer).role == PeerRole::server;
+    if (is_forwarded ? !credit_limit_.try_consume_tokens(now, 1) : !try_consume_receipts(now, peer))
+      return;
+    std::map<std::uint32_t, FinalReceipts> site_receipts;
+    for (const FinalReceipt& receipt : receipts.receipts)
+      site_receipts[receipt.site_id].receipts.push_back(receipt);
+    for (const auto& [site_id, part] : site_receipts) {
+      if (site_id == config_.site_id) {
+        ledger_.handle_final_receipts(now, config_.get_wall_time(now), part);
+      } else if (!is_forwarded) {
+        exchange_.send_message(now, site_id, part);
+      }
+    }
+  }
+
+  void handle_loan_request(const LoanRequest& request) {
+    if (request.borrower_site_id == config_.site_id) return;
+    for (const FogEntry* entry : lend_nodes(pool_, request))
+      server_.send_message(entry->peer,
+                           encode_control_message(LoanOrder{request.borrower_site_id}));
   }
 
   void grant_quotas(TimePoint now, PeerIndex peer, QuotaTransfer transfer) {
@@ -334,17 +364,21 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                          .site_id = listed.site_id};
     const std::uint64_t used_count =
         std::uint64_t{heartbeat.needed_count} + heartbeat.revocable_count + heartbeat.ending_count;
-    ledger_.record_node(now, node_id, config_.prefix_table->get_isp_name(listed.isp_id));
+    const bool is_borrowed = heartbeat.lender_site_id.has_value();
+    if (!is_borrowed)
+      ledger_.record_node(now, node_id, config_.prefix_table->get_isp_name(listed.isp_id));
     if (is_draining_) {
-      if (used_count > 0 && pool_.find_node(node_id) != nullptr)
+      if (!is_borrowed && used_count > 0 && pool_.find_node(node_id) != nullptr)
         handover_end_time_ = now + credit_handover_duration;
       pool_.remove_node(node_id, peer);
     } else {
       const bool is_eligible = !reply.is_suspended && !reputation_.is_banned(node_id);
-      reply.stripe_indices = pool_
-                                 .handle_heartbeat(now, peer, node_id, heartbeat, is_eligible,
-                                                   reputation_.is_demoted(node_id), home)
-                                 .stripe_indices;
+      const FogEntry& entry = pool_.handle_heartbeat(now, peer, node_id, heartbeat, is_eligible,
+                                                     reputation_.is_demoted(node_id), home);
+      reply.stripe_indices = entry.stripe_indices;
+      reply.ends_loans =
+          !is_eligible || (is_borrowed && now - entry.use_time >
+                                              loan_idle_interval_count * settings_.report_interval);
     }
     server_.send_message(peer, encode_control_message(reply));
   }
@@ -421,7 +455,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                      .is_draining = is_draining_,
                      .retry_after = gate_.reserve_retry(now, request.needed_count),
                      .is_refused = true},
-                    {}, {});
+                    {});
   }
 
   [[nodiscard]] std::vector<HeldSlot> list_slots(const AssignmentRequest& request,
@@ -463,13 +497,14 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     // A player that learns its site from this answer asks that site's scheduler next.
     if (has_local_pools && !is_local_player && !request.is_site_confirmed &&
         home.location.site_id != request.site_id) {
-      return send_assignment(now, peer, std::move(assignment), {}, {});
+      return send_assignment(now, peer, std::move(assignment), {});
     }
 
     auto& ticket_limit = viewer_limits_[peer].tickets;
     Matcher matcher{settings_, pool_, now, request, home};
     if (has_local_pools && is_local_player) matcher.replace_remote_nodes();
     matcher.limit_disclosure(disclosure_limiter_, player.id);
+    if (borrower_.has_pending_loans(now)) matcher.defer_widening();
     HolderTable::Holder& holder =
         holders_.record_request(now, parse_lease(request.lease).value_or(Lease{}));
     for (const HeldSlot& slot : holder.get_inherited_slots(now)) {
@@ -480,52 +515,31 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
         matcher.match_stripes(static_cast<std::size_t>(ticket_limit.get_token_count(now)));
     for (Match& match : matches) match.ticket.holder_id = holder.get_id();
     holder.set_slots(now, list_slots(request, matches));
-    if (matches.size() < request.needed_count) assignment.retry_after = shortage_retry_delay;
+    const std::size_t needed_count = std::min(request.needed_count, data_stripe_count);
+    const std::size_t granted_count = std::min(matches.size(), needed_count);
+    borrower_.record_demand(now, get_usable_groups(player.address, request.nat_type),
+                            home.location.isp_id, granted_count, needed_count - granted_count);
+    if (granted_count < needed_count)
+      assignment.retry_after =
+          borrower_.has_pending_loans(now) ? loan_retry_delay : shortage_retry_delay;
     ticket_limit.consume_tokens(now, std::ssize(matches));
     ++assignment_count_;
     ticket_count_ += matches.size();
     // Each periodic search renews the key.
     if (!matches.empty() || !request.held_node_ids.empty())
       assignment.receipt_key = ledger_.issue_key(config_.get_wall_time(now), player.id);
-    send_assignment(now, peer, std::move(assignment), matches,
-                    choose_lenders(now, request, player.address, matches.size()));
-  }
-
-  [[nodiscard]] std::vector<std::uint32_t> choose_lenders(TimePoint now,
-                                                          const AssignmentRequest& request,
-                                                          const Address& address,
-                                                          std::size_t match_count) {
-    const std::size_t needed_count = std::min(request.needed_count, data_stripe_count);
-    const bool is_revocable = match_count >= needed_count;
-    const std::size_t missing_extra_count =
-        settings_.max_extra_stripes - std::min(settings_.max_extra_stripes, request.extra_count);
-    const std::size_t target_count =
-        needed_count + (is_revocable && settings_.parity_stripes ? missing_extra_count : 0);
-    if (match_count >= target_count) return {};
-    const GroupRange groups = get_usable_groups(address, request.nat_type);
-    std::vector<std::uint32_t> site_ids = lenders_.choose_lenders(
-        now,
-        {.first_group = groups.first,
-         .last_group = groups.last,
-         .stripe_count = static_cast<std::uint32_t>(target_count - match_count),
-         .is_repeated = request.is_repeated,
-         .is_revocable = is_revocable},
-        pool_.make_report(), random_);
-    referral_count_ += site_ids.empty() ? 0 : 1;
-    return site_ids;
+    send_assignment(now, peer, std::move(assignment), matches);
   }
 
   void send_assignment(TimePoint now, PeerIndex peer, Assignment assignment,
-                       const std::vector<Match>& matches,
-                       std::vector<std::uint32_t> lender_site_ids) {
+                       const std::vector<Match>& matches) {
     const Peer& player = server_.get_peer(peer);
     const std::size_t grant_size =
         max_grant_size + (player.has_socket_per_peer() ? IntroductionTokens::token_size + 2 : 0);
     for (const Match& match : matches) {
       const Peer& node = server_.get_peer(match.entry->peer);
       Bytes introduction_token = introduce_player(now, peer, *match.entry);
-      if (assignment.grants.size() ==
-          (player.get_message_limit() - max_referral_size) / grant_size) {
+      if (assignment.grants.size() == (player.get_message_limit() - max_header_size) / grant_size) {
         server_.send_message(peer, encode_control_message(assignment));
         assignment.grants.clear();
       }
@@ -541,7 +555,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
            .receipt = receipts_.issue_receipt(config_.get_wall_time(now), player.id, node.id)});
     }
     assignment.is_last = true;
-    assignment.lender_site_ids = std::move(lender_site_ids);
     assignment.grant_count = static_cast<std::uint32_t>(matches.size());
     server_.send_message(peer, encode_control_message(assignment));
   }
@@ -562,6 +575,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   DeliveryLedger ledger_;
   PoolExchange exchange_{config_, config_.site_id, network_,
                          random_, lenders_,        ledger_.get_quotas()};
+  SlotBorrower borrower_{config_.site_id, pool_, lenders_,
+                         std::bind_front(&PoolExchange::send_message, &exchange_)};
   IntroductionTokens introduction_tokens_{
       truncate_key(derive_key(config_.random_seed, "introduction"))};
   HolderTable holders_{truncate_key(derive_key(config_.receipt_key, "holder"))};
@@ -584,7 +599,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   std::uint64_t assignment_count_ = 0;
   std::uint64_t refusal_count_ = 0;
   std::uint64_t ticket_count_ = 0;
-  std::uint64_t referral_count_ = 0;
   std::uint64_t heartbeat_count_ = 0;
   TimePoint sweep_time_;
   TimePoint disclosure_save_time_ = infinite_past;

@@ -2,93 +2,99 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 namespace fogrelay::inline policy {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 class LenderDirectoryTest : public testing::Test {
  protected:
-  // The pool has 1,000 slots. The free ones are in group 1 of 3.
+  // The pool has 1,000 slots on 10 nodes, in group 1 of 3.
   void add_pool(std::uint32_t site_id, Duration rtt, std::uint32_t free_count,
-                Duration lifetime = 1s) {
+                std::uint32_t lent_free_count = 0) {
     site_ids.push_back(site_id);
     directory.set_sites(site_ids);
     directory.update_pool(site_id,
                           {.slot_count = 1000,
                            .needed_count = 1000 - free_count,
-                           .groups = {{}, {30, free_count}, {}}},
-                          rtt, now + lifetime);
+                           .groups = {{}, {10, free_count, lent_free_count, 1000}, {}}},
+                          rtt, now + 5s);
   }
-  // The player's own pool has 1,000 slots, and is full.
-  std::vector<std::uint32_t> choose_lenders() {
-    return directory.choose_lenders(now, demand, {.slot_count = 1000, .needed_count = 1000},
-                                    random);
+  // The borrower's pool has 1,000 slots, and is full. Returns the slots by lender.
+  std::vector<std::pair<std::uint32_t, int>> plan_loans() {
+    std::vector<std::pair<std::uint32_t, int>> loans;
+    for (const LenderDirectory::Loan& loan :
+         directory.plan_loans(now, shortfall, {.slot_count = 1000, .needed_count = 1000})) {
+      loans.emplace_back(loan.site_id, static_cast<int>(loan.slot_count));
+    }
+    return loans;
   }
 
   TimePoint now{10s};
-  Random random{expand_test_seed(1)};
   std::vector<std::uint32_t> site_ids;
   LenderDirectory directory;
-  LenderDirectory::Demand demand{.last_group = 2, .stripe_count = 20};
+  LenderDirectory::Shortfall shortfall{.last_group = 2, .slot_count = 100};
 };
 
-TEST_F(LenderDirectoryTest, RanksTheNearestSurplusBeforeANearerPoolThatItsOwnPlayersWillFill) {
+TEST_F(LenderDirectoryTest, TakesTheNearestSurplusBeforeANearerPoolThatItsOwnPlayersWillFill) {
   add_pool(1, 30ms, 900);
-  add_pool(2, 5ms, 300);
-  add_pool(3, 20ms, 800);
-  add_pool(4, 1ms, 0);
-  EXPECT_THAT(choose_lenders(), ElementsAre(3, 1, 2));
+  add_pool(2, 20ms, 900);
+  add_pool(3, 10ms, 300);
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(2, 100)));
 }
 
-TEST_F(LenderDirectoryTest, CountsReferredStripesAsTakenUntilTheNextReport) {
-  add_pool(1, 10ms, 40);
-  add_pool(2, 20ms, 40);
-  for (const std::uint32_t expected_site_id : {1, 1, 2, 2}) {
-    EXPECT_EQ(choose_lenders().at(0), expected_site_id);
-  }
-  EXPECT_THAT(choose_lenders(), IsEmpty());
-  add_pool(2, 20ms, 40);
-  EXPECT_THAT(choose_lenders(), ElementsAre(2));
+TEST_F(LenderDirectoryTest, CountsTheFreeSlotsOfLentNodesAgainstTheSurplus) {
+  add_pool(1, 10ms, 900, 900);
+  add_pool(2, 20ms, 900);
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(2, 100)));
 }
 
-TEST_F(LenderDirectoryTest, IgnoresFreeSlotsThatThePlayerCannotReach) {
+TEST_F(LenderDirectoryTest, TakesSlotsOfABusyPoolWithoutSurplusOnlyIfTheyAreUrgent) {
+  add_pool(1, 10ms, 100, 100);
+  EXPECT_THAT(plan_loans(), IsEmpty());
+  shortfall.urgent_slot_count = 40;
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(1, 40)));
+}
+
+TEST_F(LenderDirectoryTest, PoolsThatFillUpTogetherBorrowOnlyForAPlayerThatLacksNodes) {
+  add_pool(1, 10ms, 120);
+  shortfall.free_fraction = 0.1;
+  EXPECT_FALSE(directory.has_lender(now, shortfall));
+  shortfall.node_count = 3;
+  EXPECT_TRUE(directory.has_lender(now, shortfall));
+  EXPECT_EQ(directory.plan_loans(now, shortfall, {}).at(0).node_count, 3);
+}
+
+TEST_F(LenderDirectoryTest, SkipsPoolsWhoseNodesAreUnusableOrAlreadyBorrowed) {
   add_pool(1, 10ms, 900);
-  demand.first_group = 2;
-  EXPECT_THAT(choose_lenders(), IsEmpty());
-  demand = {.first_group = 3, .last_group = 5, .stripe_count = 20};
-  EXPECT_THAT(choose_lenders(), IsEmpty());
+  add_pool(2, 20ms, 900);
+  shortfall.first_group = 2;
+  EXPECT_THAT(plan_loans(), IsEmpty());
+  shortfall.first_group = 1;
+  shortfall.borrowed_supplies[1] = {10, 900};
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(2, 100)));
 }
 
-TEST_F(LenderDirectoryTest, TakesExtrasOnlyFromIdlePools) {
-  add_pool(1, 10ms, 150);
-  add_pool(2, 20ms, 250);
-  add_pool(3, 30ms, 900, 0s);
-  demand.is_revocable = true;
-  EXPECT_THAT(choose_lenders(), ElementsAre(2));
+TEST_F(LenderDirectoryTest, LimitsTheRequestsToOnePoolAndForOneShortfall) {
+  for (std::uint32_t site_id = 1; site_id <= 10; ++site_id) add_pool(site_id, site_id * 1ms, 900);
+  shortfall.slot_count = 100'000;
+  EXPECT_EQ(plan_loans().size(), LenderDirectory::max_loan_count);
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(9, testing::_), Pair(10, testing::_)));
+  now += LenderDirectory::min_request_interval;
+  EXPECT_EQ(plan_loans().at(0).first, 1);
 }
 
-TEST_F(LenderDirectoryTest, NamesASilentPoolLastAndARemovedOneNever) {
-  add_pool(1, 10ms, 900, 0s);
-  add_pool(2, 20ms, 500);
+TEST_F(LenderDirectoryTest, IgnoresSilentAndRemovedPools) {
+  add_pool(1, 10ms, 900);
+  add_pool(2, 20ms, 900);
+  directory.set_sites({2, 3});
   EXPECT_EQ(directory.count_silent_pools(now), 1);
-  EXPECT_THAT(choose_lenders(), ElementsAre(2, 1));
-  directory.set_sites({2});
-  EXPECT_THAT(choose_lenders(), ElementsAre(2));
-}
-
-TEST_F(LenderDirectoryTest, NamesTheFarthestPoolsTooInRepeatedSearches) {
-  for (std::uint32_t site_id = 0; site_id < 12; ++site_id) add_pool(site_id, site_id * 1ms, 900);
-  EXPECT_THAT(choose_lenders(), ElementsAre(0, 1, 2, 3));
-  demand.is_repeated = true;
-  std::set<std::uint32_t> named_site_ids;
-  for (int index = 0; index < 40; ++index) {
-    for (const std::uint32_t site_id : choose_lenders()) named_site_ids.insert(site_id);
-  }
-  EXPECT_EQ(named_site_ids.size(), 12);
+  EXPECT_THAT(plan_loans(), ElementsAre(Pair(2, 100)));
+  now += 5s;
+  EXPECT_EQ(directory.count_silent_pools(now), 2);
+  EXPECT_THAT(plan_loans(), IsEmpty());
 }
 
 }  // namespace

@@ -21,7 +21,6 @@ constexpr Duration extra_search_interval = 20s;
 constexpr Duration silent_retry_interval = 3s;
 constexpr Duration site_timeout = 700ms;  // Both are from the start of the join.
 constexpr Duration nat_type_timeout = 1200ms;
-constexpr std::size_t max_search_site_count = 6;
 constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
 
 }  // namespace
@@ -95,20 +94,9 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   if (assignment.is_last) request_->expected_grant_count = assignment.grant_count;
   if (request_->expected_grant_count &&
       request_->received_grant_count >= *request_->expected_grant_count) {
-    request_->state = RequestState::answered;
+    // The nodes of a draining scheduler go to the player's next one.
+    request_->state = assignment.is_draining ? RequestState::draining : RequestState::answered;
     answer_time_ = now;
-  }
-  // The nodes of a draining scheduler go to the player's next one.
-  if (!assignment.is_last || assignment.is_draining) return;
-  if (search_site_ids_.empty()) {
-    search_site_ids_.push_back(scheduler.site.id);
-    asked_site_count_ = 1;
-  }
-  for (const std::uint32_t site_id : assignment.lender_site_ids) {
-    if (search_site_ids_.size() < max_search_site_count &&
-        std::ranges::count(search_site_ids_, site_id) == 0) {
-      search_site_ids_.push_back(site_id);
-    }
   }
 }
 
@@ -140,7 +128,6 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   } else {
     if (is_batched && fog_.get_supply().live != fog_.get_supply().expected) return;
     if (!can_search_ || !is_search_due(now, planner)) return;
-    search_site_ids_.clear();
   }
 
   AssignmentRequest request{.lease = lease,
@@ -154,11 +141,9 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
     return;
   }
   request.needed_count = std::min(request.needed_count, batch_size);
-  const bool lacks_extras = request.extra_count < config_.cluster->settings.max_extra_stripes;
   // A complete player asks too, since its site may have changed or its pool may have room again.
-  const bool should_ask = !request_ || request.needed_count > 0 || lacks_extras;
   const std::optional<Request> previous = request_;
-  request_ = should_ask ? plan_request(now, request.needed_count > 0) : std::nullopt;
+  request_ = plan_request(now, request.needed_count > 0);
   if (!request_) {
     end_search(now, request.needed_count == 0);
     if (is_starved) draw_release(now);
@@ -208,7 +193,8 @@ bool SchedulerClient::is_search_due(TimePoint now, const DirectPlanner& planner)
 
 std::optional<SchedulerClient::Request> SchedulerClient::plan_request(TimePoint now,
                                                                       bool needs_stripes) {
-  if (request_ && request_->state != RequestState::answered) {
+  if (request_ && request_->state == RequestState::answered) return std::nullopt;
+  if (request_ && request_->state != RequestState::draining) {
     // One lost packet must not give the player the nodes of a distant pool.
     const SchedulerConnection& asked = schedulers_[request_->scheduler_index];
     const bool has_timed_out = request_->state == RequestState::pending;
@@ -216,24 +202,11 @@ std::optional<SchedulerClient::Request> SchedulerClient::plan_request(TimePoint 
       return Request{request_->scheduler_index, request_->is_retry || has_timed_out};
     }
   }
-  const auto is_due = [&](std::size_t index) {
-    return !schedulers_[index].is_silent(now) ||
-           now - schedulers_[index].get_request_time() >= silent_retry_interval;
-  };
-  if (search_site_ids_.empty()) {
-    if (request_ && !needs_stripes) return std::nullopt;
-    for (std::size_t index = request_ ? request_->scheduler_index + 1 : 0;
-         index < schedulers_.get_own_count(); ++index) {
-      if (is_due(index)) return Request{index};
-    }
-    return std::nullopt;
-  }
-  const Address previous_address = schedulers_[request_->scheduler_index].get_server_address();
-  while (asked_site_count_ < search_site_ids_.size()) {
-    const auto site =
-        sites_.find_scheduler(search_site_ids_[asked_site_count_++], previous_address);
-    if (!site) continue;
-    if (const std::size_t index = schedulers_.add_lender(*site); is_due(index)) {
+  if (request_ && !needs_stripes) return std::nullopt;
+  for (std::size_t index = request_ ? request_->scheduler_index + 1 : 0;
+       index < schedulers_.get_own_count(); ++index) {
+    if (!schedulers_[index].is_silent(now) ||
+        now - schedulers_[index].get_request_time() >= silent_retry_interval) {
       return Request{index};
     }
   }
@@ -301,10 +274,19 @@ void SchedulerClient::send_report(TimePoint now, ReceiverReport report,
 }
 
 void SchedulerClient::send_final_receipts(TimePoint now) {
+  // The scheduler of an offer takes its receipt if it has a channel. Otherwise the most recently
+  // used scheduler forwards it.
+  std::map<SchedulerConnection*, std::vector<FinalReceipt>> batches;
   for (const auto& [site_id, receipts] : fog_.take_final_receipts()) {
-    const auto scheduler = std::ranges::find(
-        schedulers_, site_id, [](const SchedulerConnection& other) { return other.site.id; });
-    if (scheduler == schedulers_.end()) continue;
+    const auto scheduler = std::ranges::max_element(
+        schedulers_, {}, [now, id = site_id](const SchedulerConnection& other) {
+          const bool is_usable = other.use_time && !other.is_silent(now);
+          return std::tuple{other.site.id == id && other.use_time, is_usable, other.use_time};
+        });
+    for (const FinalReceipt& receipt : receipts)
+      batches[&*scheduler].emplace_back(receipt).site_id = site_id;
+  }
+  for (const auto& [scheduler, receipts] : batches) {
     const std::size_t max_count =
         scheduler->get_path().get_message_limit() / max_final_receipt_size;
     for (std::span rest{receipts}; !rest.empty();) {

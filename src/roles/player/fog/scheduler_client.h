@@ -11,8 +11,7 @@
 
 namespace fogrelay::player {
 
-// A search asks the first of the player's own schedulers that answers, and then the lenders that it
-// names for what is still missing.
+// A search asks the first of the player's own schedulers that answers.
 class SchedulerClient {
  public:
   // The references must outlive *this.
@@ -46,7 +45,7 @@ class SchedulerClient {
   [[nodiscard]] bool has_searched() const { return has_searched_; }
 
  private:
-  enum class RequestState : std::uint8_t { pending, answered, refused, lost };
+  enum class RequestState : std::uint8_t { pending, answered, refused, draining, lost };
   struct Request {
     std::size_t scheduler_index = 0;
     bool is_retry = false;
@@ -71,9 +70,6 @@ class SchedulerClient {
   SiteLocator locator_;
   SchedulerSet schedulers_;
   std::optional<Request> request_;  // The latest of a running search.
-  // Of that search: the first scheduler that has answered, and then its lenders.
-  std::vector<std::uint32_t> search_site_ids_;
-  std::size_t asked_site_count_ = 0;
   std::uint32_t request_id_ = 0;
   std::uint32_t failure_count_ = 0;
   std::optional<NatType> nat_type_;

@@ -3,7 +3,7 @@
 namespace fogrelay::player {
 namespace {
 
-constexpr std::size_t max_scheduler_count = max_site_link_count + 8;
+constexpr std::size_t max_scheduler_count = 2 * max_site_link_count;
 
 }  // namespace
 
@@ -11,23 +11,9 @@ bool SchedulerSet::set_own_sites(std::vector<Site> sites) {
   const bool has_new_first = own_count_ == 0 || front().site.id != sites.front().id;
   if (has_new_first) hello_count_ = 0;
   own_count_ = sites.size();
-  connect_sites(std::move(sites), false);
-  return has_new_first;
-}
-
-std::size_t SchedulerSet::add_lender(const Site& site) {
-  if (const SchedulerConnection* known = find_server(site.scheduler)) return get_index(*known);
-  std::vector<Site> sites;
-  for (std::size_t index = 0; index < own_count_; ++index) sites.push_back((*this)[index].site);
-  sites.push_back(site);
-  connect_sites(std::move(sites), true);
-  return own_count_;
-}
-
-void SchedulerSet::connect_sites(std::vector<Site> sites, bool keeps_unused) {
   std::vector<const SchedulerConnection*> others;
   for (const SchedulerConnection& scheduler : *this) {
-    if ((keeps_unused || scheduler.use_time) &&
+    if (scheduler.use_time &&
         std::ranges::count(sites, scheduler.site.scheduler, &Site::scheduler) == 0) {
       others.push_back(&scheduler);
     }
@@ -44,6 +30,7 @@ void SchedulerSet::connect_sites(std::vector<Site> sites, bool keeps_unused) {
       }
     }
   }
+  return has_new_first;
 }
 
 }  // namespace fogrelay::player

@@ -1,4 +1,5 @@
-// A player's connections to schedulers: its own in the order of their rank, and then lenders.
+// A player's connections to schedulers: its own in the order of their rank, and then former ones,
+// which get the reports on their nodes.
 #pragma once
 
 #include "transport/server_set.h"
@@ -18,19 +19,14 @@ class SchedulerSet : public ServerSet<SchedulerConnection> {
   SchedulerSet(const ClientIdentity& identity, Network& network)
       : ServerSet(SiteService::scheduler, identity, network) {}
 
-  // These two change the indices. A previous own scheduler that has issued tickets becomes a
-  // lender. Returns true if the first site is another than before.
+  // Changes the indices. A previous own scheduler that has issued tickets stays connected. Returns
+  // true if the first site is another than before.
   bool set_own_sites(std::vector<Site> sites);
-  // Returns the index of the site's scheduler, which may replace the least recently used lender.
-  [[nodiscard]] std::size_t add_lender(const Site& site);
   // Each call greets the next own scheduler, starting with a new first one.
   void send_hello() { (*this)[hello_count_++ % own_count_].send_hello(); }
   [[nodiscard]] std::size_t get_own_count() const { return own_count_; }
 
  private:
-  // Connects `sites`, and after them as many of the other schedulers in use as fit.
-  void connect_sites(std::vector<Site> sites, bool keeps_unused);
-
   std::size_t own_count_ = 0;
   std::size_t hello_count_ = 0;
 };

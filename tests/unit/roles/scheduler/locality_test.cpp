@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/scheduler/matcher.h"
+#include "roles/scheduler/slot_lender.h"
 #include "roles/scheduler/traffic_meter.h"
 
 namespace fogrelay::scheduler {
@@ -30,15 +31,29 @@ class LocalityTest : public testing::Test {
     }
     send_heartbeats(2, 1ms);
   }
+  // They hold one stripe each, which their lender has assigned.
+  void add_borrowed_nodes(std::size_t count, Location location) {
+    for (; count > 0; --count) {
+      location.domain_id = 1000 + nodes.size();
+      nodes.push_back({location,
+                       {.nat_type = NatType::open,
+                        .stripe_indices = {static_cast<std::uint8_t>(20 + nodes.size())},
+                        .has_feed = true,
+                        .slot_count = 100,
+                        .borrower_site_ids = {1},
+                        .lender_site_id = location.site_id}});
+    }
+    send_heartbeats(1, 1ms);
+  }
   // Each node reports that all its tickets have arrived.
   void send_heartbeats(int count, Duration interval = 1s) {
     for (; count > 0; --count, now += interval) {
       for (std::uint32_t id = 0; id < nodes.size(); ++id) {
         Heartbeat& heartbeat = nodes[id].heartbeat;
         heartbeat.send_time = heartbeat.echoed_scheduler_time = now.time_since_epoch();
-        heartbeat.stripe_indices =
-            pool.handle_heartbeat(now, id, id, heartbeat, true, false, {{}, nodes[id].location})
-                .stripe_indices;
+        const FogEntry& entry =
+            pool.handle_heartbeat(now, id, id, heartbeat, true, false, {{}, nodes[id].location});
+        if (!heartbeat.lender_site_id) heartbeat.stripe_indices = entry.stripe_indices;
       }
     }
   }
@@ -152,13 +167,65 @@ TEST_F(LocalityTest, WidensTheLastNodesOfAFullPoolOnlyIfTheirFreeSlotsRepayTheFe
   AssignmentRequest request{.needed_count = data_stripe_count};
   EXPECT_EQ(match_stripes(request).size(), 15);
   send_heartbeats(4);
-  EXPECT_EQ(count_feeds(), 200);  // Lenders may have supplied the player.
+  EXPECT_EQ(count_feeds(), 200);  // Loans may have supplied the player.
 
   EXPECT_EQ(match_stripes(request).size(), 0);
   send_heartbeats(4);
   EXPECT_EQ(count_feeds(), 205);
   for (const Match& match : match_stripes(request)) EXPECT_LT(match.entry->node_id, 5);
   EXPECT_EQ(request.needed_count, 0);
+}
+
+TEST_F(LocalityTest, TakesOwnNodesThenBorrowedOnesOfThePlayersIspAndThenOtherBorrowedOnes) {
+  constexpr Location foreign_isp{.site_id = 3, .isp_id = 2};
+  add_borrowed_nodes(30, foreign_isp);
+  EXPECT_THAT(join_player(), ElementsAre(Pair(foreign_isp, 20)));
+  add_borrowed_nodes(30, other_site);
+  EXPECT_THAT(join_player(), ElementsAre(Pair(other_site, 20)));
+  add_nodes(40, other_isp);
+  EXPECT_THAT(join_player(), ElementsAre(Pair(other_isp, 20)));
+  EXPECT_EQ(pool.make_report().slot_count, 4000);
+}
+
+TEST_F(LocalityTest, AssignsOnlyItsShareOfALentNodesFreeSlotsBetweenTwoHeartbeats) {
+  add_borrowed_nodes(20, other_site);
+  for (const int expected_count : {50, 25, 13, 6, 3, 2, 1, 0}) {
+    int player_count = 0;
+    while (!join_player().empty()) ++player_count;
+    EXPECT_EQ(player_count, expected_count);
+    send_heartbeats(1);
+  }
+}
+
+TEST_F(LocalityTest, ReplacesBorrowedNodesOnlyByOwnOnes) {
+  add_borrowed_nodes(60, other_site);
+  AssignmentRequest request{.needed_count = data_stripe_count};
+  ASSERT_EQ(match_stripes(request).size(), data_stripe_count);
+  EXPECT_THAT(match_stripes(request), testing::IsEmpty());
+  add_nodes(40, own_isp);
+  const std::vector<Match> matches = match_stripes(request);
+  EXPECT_EQ(matches.size(), max_stripes_per_player - data_stripe_count);
+  for (const Match& match : matches)
+    EXPECT_TRUE(match.replaced_node_id && !match.entry->lender_site_id);
+}
+
+TEST_F(LocalityTest, LendsOwnNodesOfTheRequestedIspFirstAndEachToFewBorrowers) {
+  add_borrowed_nodes(5, other_site);
+  add_nodes(10, own_isp);
+  add_nodes(10, other_isp);
+  LoanRequest request{.borrower_site_id = 7,
+                      .last_group = candidate_group_count - 1,
+                      .slot_count = 550,
+                      .isp_demands = {{*other_isp.isp_id, 400}}};
+  std::map<std::uint32_t, int> isp_counts;
+  for (const FogEntry* entry : lend_nodes(pool, request)) ++isp_counts[*entry->location.isp_id];
+  EXPECT_THAT(isp_counts, ElementsAre(Pair(1, 2), Pair(2, 4)));
+  request.node_count = 100;
+  EXPECT_EQ(lend_nodes(pool, request).size(), 14);
+  for (std::size_t count = 1; count <= max_borrower_count; ++count) {
+    ++request.borrower_site_id;
+    EXPECT_EQ(lend_nodes(pool, request).size(), count < max_borrower_count ? 20 : 0);
+  }
 }
 
 class TrafficMeterTest : public LocalityTest, public MetricSink {
