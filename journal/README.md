@@ -70,6 +70,9 @@ The [manual](../README.md#documentation) describes the present product, and [res
 ## Fog nodes and schedulers
 
 - [pools](pools.md): Local or hashed pools, lending, and the order of assignment. An unused optimization is in [load-buckets.patch](load-buckets.patch).
+- [lending-nodes](lending-nodes.md): Schedulers borrow fog nodes, so that a player needs one scheduler.
+- [scheduler-overload](scheduler-overload.md): Retry times, one search after a failure, and what saturated the schedulers in a kickoff.
+- [slot-holders](slot-holders.md): A restarted player takes over its predecessor's slots, and a stream's slots are bounded.
 - [home-location](home-location.md): How a node finds its site, ISP and failure domain.
 - [home-networking](home-networking.md): NAT traversal and uplink estimation on real kernels. *Replaced in part* by [delivered-capacity](delivered-capacity.md).
 - [punch-order](punch-order.md): hole punching through routers that track unsolicited packets.

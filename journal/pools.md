@@ -41,6 +41,8 @@ cause we did not find.
 
 ## Lending
 
+[Lending nodes](lending-nodes.md) has since replaced the referrals of this section. Its rule for the surplus remains.
+
 A player used to try three more hashed pools. On 300 small pools (`national.toml`, `--scale 0.02`) that left 6.4% of the
 slots unused, and 19,939 players were watching. Schedulers now poll each other and name lenders: no slot stayed unused,
 and 21,165 were watching.
