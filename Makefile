@@ -31,7 +31,7 @@ SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_A
 
 .PHONY: bench build test demo demo-cmaf package lint sanitize fuzz routers test-routers clean
 .PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound test-schedules
-.PHONY: devices test-devices configure packages etcd test-packages ci-packages
+.PHONY: devices test-devices configure packages etcd test-packages ci-packages device-packages
 
 build: etcd configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog npm_package
@@ -106,14 +106,14 @@ routers: packages ci-packages
 test-routers: test-packages build routers
 	$(HIGH_PRIORITY) $(PYTEST) -m routers
 
-# The portable library for each target, in build/devices/<target>/.
-devices: packages
-	@tools/install-packages packaging/debian-packages-devices.txt
+# The portable library for each target, in build/devices/<target>/, and old JavaScript engines.
+devices: device-packages
+	tools/install-device-engines
 	for target in amd64 armhf windows musl macos; do tools/build-portable-library $$target || exit; done
 	tools/build-kotlin-example
 
 test-devices: test-packages build devices
-	ninja -C build -j $(JOBS) libfogrelay
+	ninja -C build -j $(JOBS) libfogrelay stall_monitor
 	$(HIGH_PRIORITY) $(PYTEST) -m devices
 
 configure: packages
@@ -131,6 +131,9 @@ test-packages: etcd
 
 ci-packages: test-packages
 	@tools/install-packages packaging/debian-packages-ci.txt
+
+device-packages: packages
+	@tools/install-packages packaging/debian-packages-devices.txt
 
 clean:
 	rm -rf build
