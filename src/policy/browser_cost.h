@@ -25,8 +25,7 @@ inline constexpr std::size_t gcm_surcharge = 6;
 
 // For one subscription. Both rates are in wire bytes per second, and 0 while there is no stream.
 [[nodiscard]] inline double get_browser_surcharge(const Settings& settings, double stripe_rate,
-                                                  Duration chunk_interval,
-                                                  Transport transport = Transport::webrtc) {
+                                                  Duration chunk_interval, Transport transport) {
   const Address browser{.transport = transport};
   if (stripe_rate <= 0 || !browser.is_browser()) return 0;
   const double packet_rate = std::max(stripe_rate / settings.max_packet_size,

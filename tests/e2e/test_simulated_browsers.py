@@ -46,3 +46,19 @@ def test_browsers_play_through_the_restart_of_their_only_edge(tmp_path):
         events = [{ at_s = 8, kind = "kill", role = "edge", fraction = 1, duration_s = 0.3 }]""",
     )
     assert report["players"]["carried"] == 10 and report["skip_free_fraction"] == 1
+
+
+def test_data_channels_are_charged_their_size_and_break_no_cap(tmp_path):
+    reports = {
+        client: run_scenario(
+            tmp_path,
+            f"""duration_s = 14
+            edges = {{ site_count = 1, total_mbps = 500 }}
+            players = [{{ client = "{client}", count = 130, join_start_s = 2, join_duration_s = 2 }}]""",
+        )
+        for client in ("browser", "data-channel")
+    }
+    assert all(report["skip_free_fraction"] == 1 for report in reports.values())
+    browser, channel = (report["edge"]["egress_share"] for report in reports.values())
+    assert 1.02 < channel / browser < 1.04  # 42 further bytes in a packet of 1,418.
+    assert reports["data-channel"]["players"]["carried"] < reports["browser"]["players"]["carried"]

@@ -74,6 +74,7 @@ void add_fog_nodes(const harness::World& world, Supply& supply) {
 ViewerPath get_viewer_path(const scenario::PlayerGroup& group) {
   if (group.edge_only) return ViewerPath::edge_only;
   if (group.udp_blocked) return ViewerPath::tcp;
+  if (group.client == scenario::ClientKind::data_channel) return ViewerPath::data_channel;
   return group.client == scenario::ClientKind::browser ? ViewerPath::browser : ViewerPath::native;
 }
 

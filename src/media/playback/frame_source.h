@@ -14,6 +14,7 @@ class FrameSource final : private containers::FrameSink {
   explicit FrameSource(containers::AudioTiming audio_timing) : timeline_(*this, audio_timing) {}
 
   void add_sink(containers::FrameSink& sink) { sinks_.push_back(&sink); }
+  void set_start_time(Duration time) { timeline_.set_start_time(time); }  // See Timeline.
 
   // With several renditions, `chunk` must come from a RenditionSplicer.
   // `wall_time` is the present time since the Unix epoch.

@@ -57,8 +57,8 @@ class FogNodeImpl final : public FogNode {
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
     if (has_packet_type(datagram, PacketType::subscription_update)) {
-      if (source.transport == Transport::webrtc) {
-        browser_time_ = now;
+      if (source.is_browser()) {
+        (source.transport == Transport::webrtc ? rtp_time_ : data_channel_time_) = now;
         update_capacity();
       }
       puncher_.remove_target(source);
@@ -263,13 +263,16 @@ class FogNodeImpl final : public FogNode {
     if (has_edge_delay_) registration_.request_heartbeat(now_);
   }
 
-  // While the node has browsers, each slot that no native player needs is sized for a browser.
+  // While the node has browsers, each slot that no native player needs is sized for the most
+  // expensive kind among them.
   [[nodiscard]] double count_slots(double upload_rate, double stripe_rate) const {
-    const bool has_browsers = now_ - browser_time_ < get_hold_duration(config_.cluster->settings);
-    const double surcharge = has_browsers
-                                 ? get_browser_surcharge(config_.cluster->settings, stripe_rate,
-                                                         tracks_.get_primary().chunk_interval)
-                                 : 0;
+    const Settings& settings = config_.cluster->settings;
+    const TimePoint start_time = now_ - get_hold_duration(settings);
+    const Transport transport = data_channel_time_ > start_time ? Transport::data_channel
+                                : rtp_time_ > start_time        ? Transport::webrtc
+                                                                : Transport::udp;
+    const double surcharge = get_browser_surcharge(settings, stripe_rate,
+                                                   tracks_.get_primary().chunk_interval, transport);
     return get_fractional_slot_count(
         upload_rate + surcharge * table_.get_usage().get_load(&SubscriptionCounts::native),
         stripe_rate + surcharge);
@@ -407,7 +410,8 @@ class FogNodeImpl final : public FogNode {
   Duration scheduler_delay_{};
   TimePoint now_;
   TimePoint edge_input_time_;
-  TimePoint browser_time_ = infinite_past;  // Of the last update from a browser.
+  TimePoint rtp_time_ = infinite_past;  // These two are of the last update from such a browser.
+  TimePoint data_channel_time_ = infinite_past;
   TimePoint fresh_input_time_;
   TimePoint maintenance_time_;
   TimePoint burst_probe_time_;

@@ -21,7 +21,8 @@ inline constexpr NameList<5> control_kind_names{"end-match", "revoke-accounts", 
                                                 "drain", "freeze-joins"};
 inline constexpr NameList<7> target_role_names{"origin", "edge", "scheduler", "fog",
                                                "player", "site", "all"};
-inline constexpr NameList<4> client_kind_names{"native", "browser", "modified", "token-sharing"};
+inline constexpr NameList<5> client_kind_names{"native", "browser", "data-channel", "modified",
+                                               "token-sharing"};
 inline constexpr NameList<2> drop_unit_names{"chunk", "packet"};
 inline constexpr NameList<2> corrupt_mode_names{"flip", "replay"};
 inline constexpr NameList<3> disk_state_names{"kept", "stale", "empty"};

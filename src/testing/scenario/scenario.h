@@ -18,7 +18,11 @@ struct UniformRange {
 
 enum class NatKind : std::uint8_t { open, cone, port_restricted, symmetric };
 enum class JoinShape : std::uint8_t { uniform, front_loaded };
-enum class ClientKind : std::uint8_t { native, browser, modified, token_sharing };
+enum class ClientKind : std::uint8_t { native, browser, data_channel, modified, token_sharing };
+
+[[nodiscard]] constexpr bool is_browser(ClientKind client) {
+  return client == ClientKind::browser || client == ClientKind::data_channel;
+}
 
 inline constexpr std::uint32_t frames_per_second = 50;
 inline constexpr std::size_t max_rendition_count = 8;

@@ -26,6 +26,8 @@ class Timeline final : public DemuxerOutput {
   void handle_cue(const SpliceCue& cue) override;
   void handle_metadata(const TimedMetadata& metadata) override;
 
+  // The DTS of the first frame, which is 1 s by default. Call it before that frame.
+  void set_start_time(Duration time) { clock_.set_start_time(to_ticks(time)); }
   // For the following frames, as the time since the Unix epoch.
   void set_capture_time(Duration capture_time) { capture_time_ = capture_time; }
   // The next keyframe is of another rendition, and starts a period.

@@ -8,6 +8,8 @@ namespace fogrelay::containers {
 // Times are in ticks.
 class VideoClock {
  public:
+  // Call it before the first frame.
+  void set_start_time(std::int64_t time) { time_ = time; }
   // Replaces the stream's timestamps in `frame`, whose `duration` is the usual frame interval. The
   // step from the previous frame is kept if it is plausible, which a long one is only with
   // `is_gap_confirmed`. Otherwise the frame directly follows the previous one, and the result is

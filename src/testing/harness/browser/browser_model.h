@@ -15,7 +15,7 @@ namespace fogrelay::harness {
 class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
  public:
   // `transport` is Transport::webrtc or Transport::data_channel.
-  explicit BrowserModel(Network& network, Transport transport = Transport::webrtc);
+  BrowserModel(Network& network, Transport transport);
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;

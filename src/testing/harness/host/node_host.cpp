@@ -31,7 +31,7 @@ void falsify_report(ReceiverReport& report) {
 
 // The address by which a browser's role knows a server.
 Address get_peer(Address source) {
-  if (source.transport == Transport::webrtc) source.transport = Transport::udp;
+  if (source.is_browser()) source.transport = Transport::udp;
   return source;
 }
 
@@ -54,10 +54,13 @@ std::unique_ptr<NodeProxy> create_webrtc_model(const RunPlan& plan, NodeIndex no
   const NodeSpec& spec = plan.world.get_node(node);
   const auto& groups = plan.get_scenario().players;
   const auto has_browsers = [](const scenario::PlayerGroup& group) {
-    return group.client == scenario::ClientKind::browser;
+    return scenario::is_browser(group.client);
   };
   if (spec.role == Role::player) {
-    return has_browsers(groups[spec.group]) ? std::make_unique<BrowserModel>(network) : nullptr;
+    if (!has_browsers(groups[spec.group])) return nullptr;
+    const bool uses_rtp = groups[spec.group].client == scenario::ClientKind::browser;
+    return std::make_unique<BrowserModel>(network,
+                                          uses_rtp ? Transport::webrtc : Transport::data_channel);
   }
   const bool serves_browsers =
       spec.role != Role::origin && std::ranges::any_of(groups, has_browsers);

@@ -115,7 +115,7 @@ std::vector<checker::NodeDescription> describe_nodes(const RunPlan& plan) {
       const scenario::PlayerGroup& group = plan.get_scenario().players[spec.group];
       node.is_fog_compatible &= !group.udp_blocked && !group.edge_only;
       if (group.udp_blocked) node.retransmission_loss = 1 - 1 / world.get_access(index).loss_burst;
-      node.is_browser = group.client == scenario::ClientKind::browser;
+      node.is_browser = scenario::is_browser(group.client);
       node.group_index = spec.group;
       node.viewer_index = world.get_role_index(index);
     } else {

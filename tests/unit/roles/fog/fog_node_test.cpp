@@ -234,6 +234,16 @@ TEST_F(SubscriptionTest, AcceptsBrowsersFromAnyPortAndSizesItsSlotsForThem) {
   EXPECT_NEAR(native_slot_count / get_metric("fog_slots"), 1.0145, 0.003);
 }
 
+TEST_F(SubscriptionTest, SizesItsSlotsForTheLargerPacketsOfDataChannels) {
+  fog.set_upload_cap(Bitrate::from_mbps(100));
+  withhold_updates();
+  add_players(5);
+  const double native_slot_count = get_metric("fog_slots");
+  for (auto& [id, update] : updates) update.first = {update.first.ip, 2, Transport::data_channel};
+  EXPECT_GT(deliver_updates(), 0);
+  EXPECT_NEAR(native_slot_count / get_metric("fog_slots"), 1.048, 0.004);
+}
+
 TEST_F(SubscriptionTest, RefusesAnExpiredTicket) {
   withhold_updates();
   add_players(5);
