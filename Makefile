@@ -101,7 +101,8 @@ build-fuzz: packages ci-packages
 
 # The static fog node for each router architecture, in build/routers/<architecture>/.
 routers: packages ci-packages
-	for architecture in amd64 arm64 armhf; do tools/build-static-fog $$architecture || exit; done
+	for architecture in amd64 arm64 armv7 mips mipsel; do \
+	  tools/build-static-fog $$architecture && tools/package-router $$architecture || exit; done
 
 test-routers: test-packages build routers
 	$(HIGH_PRIORITY) $(PYTEST) -m routers
