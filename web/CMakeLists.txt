@@ -20,13 +20,13 @@ file(GLOB web_sources CONFIGURE_DEPENDS node/* watch/* player/* package/*.* pack
      package/src/cmaf/*)
 set(hls_directory ${npm_directory}/node_modules/hls.js)
 
-set(site_names index.html watch.js watch.css worker.js hls.js)
+set(site_names index.html watch.js watch.css worker.js hls.js cmaf_page.js)
 list(TRANSFORM site_names PREPEND ${site_directory}/ OUTPUT_VARIABLE site_paths)
 add_custom_command(
   OUTPUT ${site_paths}
   COMMAND ${bundle} --format=esm --minify --outdir=${site_directory} --loader:.html=copy
-          --alias:hls.js=./hls.js --external:./hls.js watch/index.html watch/watch.js watch/watch.css
-          ${hls_directory}/dist/hls.mjs
+          --alias:hls.js=./hls.js --external:./hls.js --external:./cmaf_page.js watch/index.html
+          watch/watch.js watch/watch.css watch/cmaf_page.js ${hls_directory}/dist/hls.mjs
   COMMAND ${bundle_worker} --minify --outdir=${site_directory}
   DEPENDS ${web_sources} ${hls_directory}/dist/hls.min.js
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}

@@ -6,7 +6,7 @@ import re
 from pathlib import Path
 
 from cluster import Cluster
-from cmaf_sources import Source, encrypted_source
+from cmaf_sources import Source, SourceHandler, encrypted_source
 from namespaces import SERVER_IPV4
 from processes import BUILD_DIRECTORY, wait_for_value, wait_until
 from test_cmaf_fallback import kill_servers, start_cdn
@@ -39,6 +39,8 @@ class Broadcast:
         """It is on the home's loopback, because EME needs a secure context."""
         with home.enter():
             cdn = start_cdn(self.source, fault)
+        if not fault:
+            cdn.RequestHandlerClass = SourceHandler  # It answers at once for playlists and parts.
         cdn.key_tag, cdn.upload_times = self.source.key_tag, self.source.upload_times
         cdn.manifests = self.source.manifests
         return cdn
@@ -74,7 +76,8 @@ class LoaderViewer(WebViewer):
     def open_page(self, delay_s, **options):
         """`options` are those of FogrelayGateway."""
         defaults = {"name": self.broadcast.player, "delay": delay_s, "cdnUrl": self.cdn.url}
-        self.broadcast.publish_page(defaults | options)
+        self.options = defaults | options
+        self.broadcast.publish_page(self.options)
         # Shaka Player fails on a playlist of two segments, also directly from the source.
         self.broadcast.source.wait_for_object("/hls/video0/6.m4s")
         self.get(f"{self.cdn.url}/")
@@ -95,7 +98,7 @@ class LoaderViewer(WebViewer):
 
     def play_video(self, duration_s):
         script = """const video = document.querySelector("video");
-            return [video.getVideoPlaybackQuality().totalVideoFrames, window.record.errors]"""
+            return [video.getVideoPlaybackQuality().totalVideoFrames, window.record?.errors ?? []]"""
         end_count = self.execute_script(script)[0] + FRAME_RATE * duration_s
         _, errors = wait_for_value(
             lambda: self.execute_script(script),

@@ -85,6 +85,7 @@ class Source(ObjectServer):
         self.upload_times = {}  # By path: (end offset, time) of each upload.
         self.uses_byte_ranges = False
         self.key_tag = ""
+        self.segment_hosts = {}  # By number: the URL of another host, as for an advertisement.
 
     def append_bytes(self, path, stored, data):
         self.upload_times.setdefault(path, []).append(
@@ -173,17 +174,19 @@ class Source(ObjectServer):
         date = time.strftime("%FT%T", time.gmtime(start_time))
         lines = [f"#EXT-X-PROGRAM-DATE-TIME:{date}.{int(start_time % 1 * 1000):03}Z"]
         offsets = [0, *list_part_ends(stored, track)]
+        host = self.segment_hosts.get(number)
+        name = f"{host}/hls/{track}/{number}" if host else number
         for index, end in enumerate(offsets[1:] if has_parts else []):
-            location = f'URI="{number}.{index}.m4s"'
+            location = f'URI="{name}.{index}.m4s"'
             if self.uses_byte_ranges:
-                location = f'URI="{number}.m4s",BYTERANGE="{end - offsets[index]}@{offsets[index]}"'
+                location = f'URI="{name}.m4s",BYTERANGE="{end - offsets[index]}@{offsets[index]}"'
             suffix = "" if index and track.startswith("video") else ",INDEPENDENT=YES"
             lines.append(f"#EXT-X-PART:DURATION={PART_DURATION_S},{location}{suffix}")
         if stored and stored.is_complete:
-            return [*lines, "#EXTINF:1.92,", f"{number}.m4s"]
-        location = f'URI="{number}.{len(offsets) - 1}.m4s"'
+            return [*lines, "#EXTINF:1.92,", f"{name}.m4s"]
+        location = f'URI="{name}.{len(offsets) - 1}.m4s"'
         if self.uses_byte_ranges:
-            location = f'URI="{number}.m4s",BYTERANGE-START={offsets[-1]}'
+            location = f'URI="{name}.m4s",BYTERANGE-START={offsets[-1]}'
         return [*lines, f"#EXT-X-PRELOAD-HINT:TYPE=PART,{location}"]
 
 

@@ -3,9 +3,14 @@
 measure_cmaf_loaders.py runs every combination of player, browser and scheme.
 """
 
+import time
+
 import pytest
 from cmaf_loader_page import Broadcast, LoaderViewer
+from nat_types import start_reachable_fog_nodes
+from processes import wait_until
 from strict_limits import check_strict_limit
+from test_cmaf_fallback import kill_servers
 
 
 @pytest.mark.parametrize(
@@ -26,3 +31,102 @@ def test_player_decrypts_the_sources_objects_from_fog_nodes(internet, player, br
         fraction = viewer.measure_fog_fraction(5)
         check_strict_limit(fraction >= 0.95, f"fog nodes delivered {fraction:.1%}")
         assert viewer.check_objects() >= 8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("player", ["hlsjs", "shaka_dash", "dashjs"])
+def test_player_follows_a_switch_and_continues_through_failures(internet, player):
+    broadcast = Broadcast(internet, player, rates_kbps=(1200, 400))
+    nodes = start_reachable_fog_nodes(internet, broadcast.cluster, "port_restricted")
+    with LoaderViewer(broadcast, internet.add_home(), "chromium") as viewer:
+        viewer.open_page(delay_s=3)
+        viewer.wait_for_video("video0")
+        viewer.wait_until_cdn_is_unused()
+        stalls_ms = viewer.run_faults(nodes)
+        check_strict_limit(not any(stalls_ms.values()), f"stalls of {stalls_ms} ms")
+        assert viewer.check_objects() >= 40 and viewer.get_statistics()["abortedCount"] == 0
+
+
+@pytest.mark.slow
+def test_admission_outlasts_an_ad_break_from_another_host(internet):
+    grace_period_s, segment_count = 5, 7
+    arguments = ["--set", f"grace_period_ms={1000 * grace_period_s}"]
+    broadcast = Broadcast(internet, "hlsjs", arguments=arguments)
+    home = internet.add_home()
+    with LoaderViewer(broadcast, home, "chromium") as viewer:
+        ad_host = broadcast.start_cdn(home)
+        viewer.open_page(delay_s=3)
+        viewer.wait_until_cdn_is_unused()
+        viewer.execute_script("""const events = (window.record.events = []);
+            for (const name of ["notice", "statechange", "skip", "gap"])
+                window.gateway.addEventListener(name, ({detail}) => events.push([name, detail]))""")
+        first = broadcast.source.get_latest_number("/hls/video0/{}.m4s") + 2
+        numbers = range(first, first + segment_count)
+        for server in (broadcast.source, viewer.cdn):
+            server.segment_hosts.update(dict.fromkeys(numbers, ad_host.url))
+        broadcast.source.wait_for_object(f"/hls/video0/{first + 1}.m4s")
+        start_time, start = time.monotonic(), viewer.get_statistics()
+        broadcast.source.wait_for_object(f"/hls/video0/{numbers[-2]}.m4s")
+        assert time.monotonic() - start_time > grace_period_s
+        assert viewer.get_statistics()["storeBytes"] - start["storeBytes"] < 400_000  # Playlists.
+        viewer.play_video(6)
+        viewer.wait_until_cdn_is_unused()
+        assert {f"/hls/video0/{number}.0.m4s" for number in numbers} & set(ad_host.viewer_paths)
+        assert viewer.read_record("events") == []
+
+
+READ_SCRIPT = """const [url, headers] = arguments;
+    const result = (window.result = {size: 0});
+    window.gateway.fetch(url, {headers}).then(async (response) => {
+        result.status = response.status;
+        for await (const bytes of response.body) result.size += bytes.length;
+    }).catch((error) => (result.error = error.message)).finally(() => (result.hasEnded = true))"""
+
+
+def start_download(viewer, path, headers=None):
+    viewer.execute_script(READ_SCRIPT, viewer.options["cdnUrl"] + path, headers or {})
+
+
+def get_result(viewer):
+    wait_until(lambda: viewer.execute_script("return window.result.hasEnded"), "the response")
+    return viewer.execute_script("return window.result")
+
+
+def start_live_download(viewer):
+    """Returns the path of a segment whose response is in progress."""
+    viewer.wait_for_state("delivering")
+    path = f"/hls/video0/{viewer.broadcast.source.get_latest_number('/hls/video0/{}.m4s') + 1}.m4s"
+    wait_until(lambda: path in viewer.broadcast.source.objects, path)
+    start_download(viewer, path)
+    wait_until(lambda: viewer.execute_script("return window.result.size"), "the first bytes")
+    return path
+
+
+@pytest.mark.slow
+def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
+    broadcast, home = Broadcast(internet, "none"), internet.add_home()
+    with LoaderViewer(broadcast, home, "chromium") as viewer:
+        for fault in ("status", "truncation", "other bytes"):
+            cdn = broadcast.start_cdn(home, fault)
+            viewer.open_page(0, cdnUrl=cdn.url, backupCdnUrl=viewer.cdn.url)
+            path = start_live_download(viewer)
+            viewer.execute_script("window.gateway.destroy()")
+            assert get_result(viewer)["size"] == len(broadcast.read_content(path)), fault
+            assert viewer.get_statistics()["continuedCount"] == 1
+            wait_until(lambda: viewer.check_objects() == 1, "the response's hash")
+
+        viewer.open_page(0, cdnUrl=cdn.url)
+        path = start_live_download(viewer)
+        get_result(viewer)
+        start_download(viewer, path, {"Range": "bytes=10-19"})
+        assert get_result(viewer) == {"status": 206, "size": 10, "hasEnded": True}
+        start_live_download(viewer)
+        kill_servers(broadcast.cluster)
+        assert "it has another version" in get_result(viewer)["error"]
+        assert viewer.get_statistics()["abortedCount"] == 1
+
+        script = """try { new window.gateway.constructor({clusterUrl: "a", getToken() {}, ...arguments[0]}) }
+            catch (error) { return error.message }"""
+        assert "cdnUrl must be an absolute" in viewer.execute_script(script, {"cdnUrl": "/live"})
+        options = {"cdnUrl": cdn.url, "cdnTimeoutMs": 1}
+        assert "cdnTimeoutMs must be a number" in viewer.execute_script(script, options)

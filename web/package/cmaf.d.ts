@@ -51,7 +51,7 @@ export interface GatewayStatistics {
 
 export type GatewayEventDetails = { statechange: GatewayState } & Pick<
   PlayerEventDetails,
-  "play" | "skip" | "gap" | "rendition" | "notice" | "streams"
+  "play" | "skip" | "gap" | "rendition" | "notice" | "streams" | "wrongformat"
 >;
 
 export type GatewayEventListener<Name extends keyof GatewayEventDetails> = (

@@ -120,6 +120,8 @@ export interface PlayerEventDetails {
   /** The result of getStreams() has changed. */
   streams: { streams: Stream[] };
   cue: Cue;
+  /** A CMAF stream needs FogrelayGateway, and an MPEG-TS stream FogrelayPlayer. This one now leaves the stream. */
+  wrongformat: { isCmaf: boolean };
 }
 
 export type PlayerEventListener<Name extends keyof PlayerEventDetails> = (

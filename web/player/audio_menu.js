@@ -4,12 +4,12 @@
 const languageNames = Intl.DisplayNames && new Intl.DisplayNames(["en"], { type: "language" });
 
 /**
- * @param {string} language An ISO 639-2 code, or empty.
+ * @param {string} language An ISO 639 code, or empty.
  * @param {number} index
  * @param {string[]} languages
  */
 function formatTrackName(language, index, languages) {
-  if (!/^[a-z]{3}$/i.test(language) || language === "und") return `track ${index + 1}`;
+  if (!/^[a-z]{2,3}$/i.test(language) || language === "und") return `track ${index + 1}`;
   const isUnique = languages.indexOf(language) === languages.lastIndexOf(language);
   return (languageNames?.of(language) ?? language) + (isUnique ? "" : ` (track ${index + 1})`);
 }

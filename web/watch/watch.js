@@ -1,5 +1,6 @@
 // The page of `fogrelay web`. docs/browser.md lists its parameters.
 import { FogrelayPlayer } from "../package/src/index.js";
+import { createFailureState } from "../package/src/player_state.js";
 import { describeError, fetchResource } from "../package/src/resource_loading.js";
 import { isToken } from "../package/src/token_renewal.js";
 import { getElement, setText, updateMessageLayer } from "../player/status_view.js";
@@ -62,14 +63,41 @@ function connectMessage(player) {
   showState();
 }
 
-function startPlayer() {
+/**
+ * The URL then names the format, which the page could not learn while no edge answers.
+ * @param {boolean} isCmaf
+ */
+function reloadForFormat(isCmaf) {
+  const url = new URL(location.href);
+  if (isCmaf) url.searchParams.set("cmaf", "1");
+  else url.searchParams.delete("cmaf");
+  location.replace(url);
+}
+
+/** @param {api.PlayerOptions} options */
+async function createCmafPlayer(options) {
+  const { createPlayer } = await import("./cmaf_page.js");
+  return /** @type {EventTarget} */ (await createPlayer(options));
+}
+
+/** @param {unknown} error */
+function showFailure(error) {
+  const { message, detail } = createFailureState(describeError(error));
+  setText("message", message);
+  setText("cause", detail);
+}
+
+async function startPlayer() {
   const token = getLinkToken();
   if (token !== null && !isToken(token)) throw new Error("The link's token is cut off or damaged");
   const stream = parameters.get("stream") ?? "";
   const maxBitrateKbps = Number(parameters.get("max_bitrate_kbps"));
   const edgeOnly = parameters.has("edge_only");
   const options = { video, clusterUrl: "cluster.json", getToken, stream, maxBitrateKbps, edgeOnly };
-  const player = /** @type {api.FogrelayPlayer} */ (new FogrelayPlayer(options));
+  const instance = parameters.has("cmaf") ? await createCmafPlayer(options).catch(showFailure) : new FogrelayPlayer(options);
+  if (!instance) return;
+  const player = /** @type {api.FogrelayPlayer} */ (instance);
+  player.addEventListener("wrongformat", ({ detail }) => reloadForFormat(detail.isCmaf));
   Object.assign(window, { fogrelayPlayer: player });
   connectMessage(player);
   connectMatchMenu(player, stream);
@@ -84,10 +112,8 @@ function startPlayer() {
 document.body.classList.toggle("embedded", parameters.has("embed"));
 document.addEventListener("fullscreenchange", updateMessageLayer);
 connectRemoteControl(video);
-try {
-  startPlayer();
-} catch (error) {
+startPlayer().catch((error) => {
   setText("message", "This link is invalid. Ask the stream's provider for a new one.");
   setText("cause", describeError(error));
   addEventListener("hashchange", () => location.reload());
-}
+});

@@ -66,6 +66,14 @@ void PageGateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
   gateway_.add_chunk(now, chunk);
 }
 
+void PageGateway::handle_notice(TimePoint now, PlayerNotice notice) {
+  if (notice == PlayerNotice::gap) handle_gap();
+  if (notice != PlayerNotice::waiting && notice != PlayerNotice::ended) return;
+  track_id_.reset();
+  post_source();
+  gateway_.handle_departure(now);
+}
+
 void PageGateway::handle_timeout(TimePoint now) {
   if (now - chunk_time_ >= cdn_timeout_) track_id_.reset();
   post_source();

@@ -17,7 +17,11 @@ class PageGateway final : private cmaf_gateway::CdnForwarder {
   void handle_request(TimePoint now, const nlohmann::json& message);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_gap() { gateway_.handle_gap(); }
-  void handle_timeout(TimePoint now);  // Call it several times a second.
+  void handle_notice(TimePoint now, PlayerNotice notice);
+  void handle_timeout(TimePoint now);  // Call it several times a second, and at the next result.
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return track_id_ ? chunk_time_ + cdn_timeout_ : infinite_future;
+  }
 
  private:
   [[nodiscard]] bool has_route(const http::HttpRequest& /*request*/) const override { return true; }

@@ -52,6 +52,7 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
 // A sequence number is text, because a JavaScript number has only 53 bits.
 void PageOutput::play_chunk(const PlayedChunk& chunk) {
   if (const bool is_cmaf = chunk.format == TrackFormat::cmaf; is_cmaf != gateway_.has_value()) {
+    post_event("wrongformat", {{"isCmaf", is_cmaf}});
     return post_message(
         {{"type", "error"},
 
@@ -100,9 +101,7 @@ void PageOutput::report_late_skip(TrackId /*track_id*/, SequenceNumber sequence,
 
 void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(now_, notice, detail);
-  if (gateway_ && (notice == PlayerNotice::gap || notice == PlayerNotice::waiting ||
-                   notice == PlayerNotice::ended))
-    gateway_->handle_gap();
+  if (gateway_) gateway_->handle_notice(now_, notice);
   if (notice == PlayerNotice::gap) {
     splicer_.handle_gap();
     return post_event("gap", {{"sequence", detail}});

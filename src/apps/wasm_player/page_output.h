@@ -35,6 +35,10 @@ class PageOutput final : public PlayerOutput {
   void restart_output();                        // At the next keyframe.
   void set_time(TimePoint now) { now_ = now; }  // For all following calls.
   void handle_timeout();                        // Call it several times a second.
+  // When handle_timeout() is due at the latest.
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return gateway_ ? gateway_->get_next_timeout() : infinite_future;
+  }
   [[nodiscard]] nlohmann::json describe_status() const;
   [[nodiscard]] remux::SegmentWriter& get_segment_writer() { return segment_writer_; }
 

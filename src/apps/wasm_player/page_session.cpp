@@ -140,8 +140,8 @@ void PageSession::handle_timeout() {
   player_->handle_timeout(now_);
   network_.check_connections();
   if (now_ < status_time_) return;
-  status_time_ = now_ + status_interval;
   output_.handle_timeout();
+  status_time_ = std::min(now_ + status_interval, output_.get_next_timeout());
   post_status();
 }
 

@@ -67,12 +67,14 @@ void ObjectStore::handle_gap() {
   partial_document_.clear();
 }
 
+// It is no gap: a failover continues the track exactly, with playlists that may be older.
+void ObjectStore::handle_silence() {
+  for (auto& [id, object] : objects_) object.is_expected_ = false;
+  for (auto& [id, document] : documents_) document.is_current = false;
+}
+
 void ObjectStore::handle_timeout(TimePoint now) {
-  if (now - chunk_time_ >= limits_.silence_timeout) {
-    // It is no gap: a failover continues the track exactly, with playlists that may be older.
-    for (auto& [id, object] : objects_) object.is_expected_ = false;
-    for (auto& [id, document] : documents_) document.is_current = false;
-  }
+  if (now - chunk_time_ >= limits_.silence_timeout) handle_silence();
   evict_blocks(now);
   std::erase_if(objects_, [&](const auto& entry) {
     return now - entry.second.update_time_ > limits_.retention;

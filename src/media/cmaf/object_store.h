@@ -86,6 +86,7 @@ class ObjectStore {
   bool add_chunk(TimePoint now, const PlayedChunk& chunk);
   // Call it for a skip, and for the notices `gap` and `ended`.
   void handle_gap();
+  void handle_silence();  // No byte is pending and no document is current, until a chunk says so.
   void handle_timeout(TimePoint now);  // Call it several times a second.
 
   // These return nullptr for an unknown name. A result is valid until the store changes.

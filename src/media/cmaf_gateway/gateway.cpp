@@ -37,6 +37,12 @@ void Gateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
   advance_requests(now);
 }
 
+void Gateway::handle_departure(TimePoint now) {
+  store_.handle_gap();
+  store_.handle_silence();
+  advance_requests(now);
+}
+
 void Gateway::handle_timeout(TimePoint now) {
   store_.handle_timeout(now);
   advance_requests(now);

@@ -82,7 +82,7 @@ void PlayOutput::log_skip(SequenceNumber sequence, SkipReason reason,
 
 void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(posix::get_monotonic_time(), notice, detail);
-  if (notice == PlayerNotice::waiting && server_) server_->report_gap();
+  if (notice == PlayerNotice::waiting && server_) server_->report_departure();
   if (notice == PlayerNotice::gap && !has_ended_) {
     splicer_.handle_gap();
     if (server_) server_->report_gap();

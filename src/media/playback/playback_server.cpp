@@ -59,6 +59,10 @@ void PlaybackServer::report_gap() {
   server_.post([this] { gateway_.handle_gap(); });
 }
 
+void PlaybackServer::report_departure() {
+  server_.post([this] { gateway_.handle_departure(posix::get_monotonic_time()); });
+}
+
 void PlaybackServer::count_chunk(const PlayedChunk& chunk) {
   server_.post(
       [this, fog_bytes = chunk.fog_bytes, edge_bytes = chunk.edge_bytes, delay = chunk.delay] {

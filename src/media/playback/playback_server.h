@@ -26,6 +26,7 @@ class PlaybackServer {
   void count_chunk(const PlayedChunk& chunk);  // From the player.
   void play_cmaf_chunk(const PlayedChunk& chunk);
   void report_gap();
+  void report_departure();
   void count_skip();
   // The next chunk does not continue the previous one.
   void report_skip();

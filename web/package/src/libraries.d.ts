@@ -1,2 +1,3 @@
 declare module "hls.js";
 declare module "@svta/cml-608";
+declare module "shaka-player";

@@ -14,10 +14,12 @@ Bytes& get_posted_bytes() {
   return bytes;
 }
 
-nlohmann::json& get_last_message() {
-  static nlohmann::json message;
-  return message;
+std::vector<nlohmann::json>& get_messages() {
+  static std::vector<nlohmann::json> messages;
+  return messages;
 }
+
+const nlohmann::json& get_last_message() { return get_messages().back(); }
 
 class PageOutputTest : public testing::Test {
  protected:
@@ -73,10 +75,37 @@ TEST_F(PageOutputTest, CmafStreamIsAnError) {
   EXPECT_NE(get_last_message().dump().find("this is a CMAF stream"), std::string::npos);
 }
 
+TEST_F(PageOutputTest, MpegTsStreamIsAnErrorForAGateway) {
+  output.select_gateway(1s);
+  play_frames(0, 0);
+  EXPECT_NE(get_last_message().dump().find("this is an MPEG-TS stream"), std::string::npos);
+}
+
+TEST_F(PageOutputTest, GatewayLeavesAPlaylistReloadToTheCdnOnceThePlayerWaits) {
+  output.select_gateway(1s);
+  const Bytes document = cmaf::encode_document({"/a.m3u8", "#EXTM3U", {.sequence = 5}}, "");
+  Bytes payload;
+  append_object_record(payload, {.kind = RecordKind::document,
+                                 .object_id = derive_object_id("/a.m3u8"),
+                                 .body = document,
+                                 .is_last = true});
+  output.play_chunk({.payload = payload, .format = TrackFormat::cmaf});
+  EXPECT_EQ(output.get_next_timeout(), TimePoint{} + 1s);
+  output.handle_request(
+      {{"id", 7}, {"target", "/a.m3u8?_HLS_msn=6"}, {"query", {{"_HLS_msn", "6"}}}, {"range", ""}});
+  const auto count_answers = [] {
+    return std::ranges::count(get_messages(),
+                              nlohmann::json{{"type", "responseMissing"}, {"id", 7}});
+  };
+  EXPECT_EQ(count_answers(), 0);
+  output.report_notice(PlayerNotice::waiting, "");
+  EXPECT_EQ(count_answers(), 1);
+}
+
 }  // namespace
 
 void post_message(const nlohmann::json& message, ByteView bytes) {
-  get_last_message() = message;
+  get_messages().push_back(message);
   append_bytes(get_posted_bytes(), bytes);
 }
 
