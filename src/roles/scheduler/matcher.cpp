@@ -272,7 +272,7 @@ std::uint8_t Matcher::get_path_class(const FogEntry& entry) const {
 bool Matcher::is_usable(const FogEntry& entry) const {
   return now_ - entry.alive_time < FogPool::liveness_timeout &&
          (takes_borrowed_nodes_ || !entry.lender_site_id) &&
-         (entry.accepts_browsers || player_.address.transport != Transport::webrtc) &&
+         (entry.accepts_browsers || !player_.address.is_browser()) &&
          (usable_mask_ >> get_path_class(entry) & 1) != 0 &&
          std::ranges::count(request_.excluded_node_ids, entry.node_id) == 0;
 }
