@@ -10,6 +10,9 @@ namespace {
 
 // For this long after a switch, the known format can be that of the previous rendition.
 constexpr Duration format_detection_delay = 1s;
+// WebKit decodes the samples within 1 s of position 0 at once, and can then deadlock in the page's
+// first seek.
+constexpr Duration media_start_time = 3s;
 
 void post_event(std::string_view name, const nlohmann::json& detail) {
   post_message({{"type", "event"}, {"name", name}, {"detail", detail}});
@@ -45,6 +48,7 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
     : messages_(edge_names, "Sign in again, or ask the stream's provider for a new link."),
       segment_writer_(post_segment),
       splicer_(std::bind_front(&PageOutput::remux_chunk, this)) {
+  frame_source_.set_start_time(media_start_time);
   frame_source_.add_sink(segment_writer_);
   frame_source_.add_sink(cues_);
 }
