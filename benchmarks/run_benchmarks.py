@@ -22,8 +22,8 @@ SMOKE_SCENARIO_PATH = Path(__file__).resolve().parents[1] / "scenarios" / "smoke
 FULL_SIZE_CORE_COUNT = 24
 TINY_SCALE = 0.005
 MAX_BURST_MS = 10
-# Per player and second: from 60,000 to 720,000 requests a second for a full site.
-REPAIR_RATES = "1.5,2.25,3,3.75,4.5,6,8,11,15,18"
+# Per player and second: from 60,000 to 800,000 requests a second for a full site.
+REPAIR_RATES = "1.5,3,4.5,7,10,12.5,14,15.5,17.5,20"
 SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk")
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
@@ -114,6 +114,7 @@ class Runner:
         thread_count: int,
         browser_percent: int = 0,
         benchmark: str = "site",
+        client_thread_count: int = 10,
         **options: object,
     ) -> Figures:
         return self.run_load(
@@ -122,12 +123,12 @@ class Runner:
             browser_percent=browser_percent,
             fog_count=self.scale_count(fog_count),
             server_thread_count=self.scale_count(thread_count),
-            client_thread_count=self.scale_count(10),
+            client_thread_count=self.scale_count(client_thread_count),
             **options,
         )
 
     def run_match_day(self, benchmark: str, thread_count: int, **options: object) -> Figures:
-        return self.run_site(4000, thread_count, 70, benchmark, match_day=True, **options)
+        return self.run_site(4000, thread_count, 70, benchmark, 14, match_day=True, **options)
 
     def run_kickoff(self, join_rate: int) -> Figures:
         return self.run_load(

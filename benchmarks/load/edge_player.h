@@ -74,6 +74,8 @@ class EdgePlayer final : public ChannelPeer {
   }
 
   void handle_message(TimePoint now, const ControlMessage& message) override {
+    if (const auto* refusal = std::get_if<RepairRefusal>(&message); refusal != nullptr && repairs_)
+      repairs_->handle_refusal(now, *refusal);
     const auto* status = std::get_if<EdgeStatus>(&message);
     if (status == nullptr) return;
     if (!std::exchange(is_answered_, true)) {

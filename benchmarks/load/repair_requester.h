@@ -10,7 +10,8 @@
 
 namespace fogrelay::load {
 
-// The load is open-loop: it repeats no request, and does not slow down when the edge does.
+// It repeats no request, and does not slow down when the edge does. Like a real player, it sends no
+// request while a refusal is in force, and that request counts as unanswered.
 class RepairRequester {
  public:
   // It never requests a stripe of `excluded_mask`.
@@ -42,8 +43,13 @@ class RepairRequester {
     if (std::ranges::count(pending_, Repair{chunk, stripe_index_}) > 0) return std::nullopt;
     pending_.push_back({chunk, stripe_index_});
     tally_.requested_repairs.add_count(chunk->index);
+    if (now < refusal_end_time_) return std::nullopt;
     return RepairRequest{.requests = {{chunk->sequence, StripeMask{1} << stripe_index_}},
                          .track_id = track_id_};
+  }
+
+  void handle_refusal(TimePoint now, const RepairRefusal& refusal) {
+    if (!refusal.sequences.empty()) refusal_end_time_ = now + refusal.retry_after;
   }
 
   void handle_repair(TimePoint now, const SourceChunk& chunk, std::uint32_t stripe_index) {
@@ -81,6 +87,7 @@ class RepairRequester {
   std::uint32_t stripe_index_;
   Tally& tally_;
   std::optional<TimePoint> request_time_;
+  TimePoint refusal_end_time_;
   bool is_request_due_ = false;  // At request_time_, which otherwise is the start of a phase.
   std::vector<Repair> pending_;
 };

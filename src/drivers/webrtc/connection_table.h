@@ -2,9 +2,9 @@
 // does not serve have a limit of their own, and cannot displace the others.
 #pragma once
 
+#include <boost/unordered/unordered_map.hpp>
 #include <list>
 #include <memory>
-#include <unordered_map>
 
 #include "base/token_bucket.h"
 #include "drivers/webrtc/dtls_handshake.h"
@@ -51,7 +51,7 @@ class ConnectionTable {
   std::size_t max_count_;
   std::size_t max_unserved_count_;
   StreamTable& streams_;
-  std::unordered_map<Address, BrowserConnection> connections_;
+  boost::unordered_map<Address, BrowserConnection, std::hash<Address>> connections_;
   std::list<Address> unserved_peers_;  // The oldest first.
 };
 

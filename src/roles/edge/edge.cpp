@@ -90,7 +90,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (is_tick_due) run_tick();
     if (now >= get_send_time()) context_.queue.send_stripes(now);
     // The estimator assumes that a probe follows everything else that is sent at the same time.
-    if (is_tick_due) egress_.send_probe(now);
+    if (is_tick_due) egress_.send_probe(now, context_.queue.lacks_cpu_time());
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {

@@ -88,13 +88,13 @@ void EgressMonitor::handle_close(PeerIndex peer) {
   std::erase_if(targets_, [&](const Target& target) { return target.peer == peer; });
 }
 
-void EgressMonitor::send_probe(TimePoint now) {
+void EgressMonitor::send_probe(TimePoint now, bool lacks_cpu_time) {
   if (estimator_.start_probe_round()) {
     round_time_ = now;
     for (Target& target : targets_) probe_target(now, target);
     return;
   }
-  if (is_paused() ||
+  if (is_paused() || lacks_cpu_time ||
       (now - probe_time_ < idle_probe_interval && !estimator_.needs_frequent_samples())) {
     return;
   }

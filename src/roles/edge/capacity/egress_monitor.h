@@ -29,8 +29,9 @@ class EgressMonitor {
   void handle_close(PeerIndex peer);
   // Call every 25 ms, before any stream data is sent at `now`.
   void update_estimate(TimePoint now, Bitrate planned_load);
-  // Call every 25 ms, after all stream data of `now`. Has no effect if no probe is due.
-  void send_probe(TimePoint now);
+  // Call every 25 ms, after all stream data of `now`. Has no effect if no probe is due. A probe
+  // of an edge that `lacks_cpu_time` would wait for a core, which would read as a slower link.
+  void send_probe(TimePoint now, bool lacks_cpu_time);
 
   // The wire rate to plan for. It is the cap unless the link, the CPU or the host delivers less.
   [[nodiscard]] Bitrate get_capacity() const { return estimator_.get_capacity(); }

@@ -29,7 +29,10 @@ class CoalescingController {
     if (can_decrease && start_time < decrease_time_) return;
     decrease_time_ = start_time + decrease_interval;
     if (can_decrease) --chunk_count_;
-    if (utilization > max_utilization) chunk_count_ = std::min(max_chunk_count, chunk_count_ + 1);
+    if (utilization <= max_utilization) return;
+    // A saturated edge does not know how much it lacks, and its backlog grows meanwhile.
+    chunk_count_ = std::min(
+        max_chunk_count, utilization > saturated_utilization ? 2 * chunk_count_ : chunk_count_ + 1);
   }
 
   [[nodiscard]] std::uint32_t get_chunk_count() const { return chunk_count_; }
@@ -38,6 +41,7 @@ class CoalescingController {
 
  private:
   static constexpr double max_utilization = 0.75;
+  static constexpr double saturated_utilization = 0.97;
 
   std::uint32_t chunk_count_ = 1;
   bool is_cpu_bound_ = false;

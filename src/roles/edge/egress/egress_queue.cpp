@@ -187,7 +187,7 @@ void EgressQueue::send_stripes(TimePoint now) {
   is_sender_backlogged_ = is_limited && (is_sender_backlogged_ || has_slice_ended_);
   coalescing_.record_slice(now, has_slice_ended_);
   next_timeout_ = has_slice_ended_ ? now : is_limited ? network_.get_batch_time() : infinite_future;
-  is_shedding_repairs_ = lacks_cpu_time() && repair_delay > settings_.playout_deadline / 4;
+  cpu_shortage_.record_slice(now, lacks_cpu_time(), repair_delay);
 }
 
 void EgressQueue::release_overdue_stripes(TimePoint now) {

@@ -12,6 +12,7 @@
 
 #include "base/stripes.h"
 #include "roles/edge/egress/coalescing_controller.h"
+#include "roles/edge/egress/cpu_shortage.h"
 #include "roles/edge/egress/stripe_batch.h"
 #include "roles/edge/stream/track_set.h"
 #include "transport/channel.h"
@@ -66,8 +67,7 @@ class EgressQueue {
   [[nodiscard]] bool lacks_cpu_time() const {
     return next_timeout_ != infinite_future && coalescing_.is_exhausted();
   }
-  // True while the edge lacks CPU time and further repairs would wait too long.
-  [[nodiscard]] bool is_shedding_repairs() const { return is_shedding_repairs_; }
+  [[nodiscard]] const CpuShortage& get_cpu_shortage() const { return cpu_shortage_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // Queued stripes for players, without catch-up and held stripes.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
@@ -185,7 +185,7 @@ class EgressQueue {
   std::optional<TimePoint> slice_end_time_;  // Set with the first full batch of send_stripes.
   TimePoint yield_time_;                     // When the previous time slice ended.
   CoalescingController coalescing_;
-  bool is_shedding_repairs_ = false;
+  CpuShortage cpu_shortage_{settings_.playout_deadline / 4};
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.
   std::uint64_t feed_serial_ = 0;               // Counts the appended jobs.

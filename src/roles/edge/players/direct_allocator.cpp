@@ -58,7 +58,8 @@ ByteRate DirectAllocator::get_kept_rate(PeerIndex peer) {
 void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, Demand demand) {
   EdgeSession& session = sessions_.get_session(peer);
   const Duration duration =
-      demand == Demand::optional_grant ? optional_refusal_duration : refusal_duration;
+      std::max(demand == Demand::optional_grant ? optional_refusal_duration : refusal_duration,
+               context_.queue.get_cpu_shortage().get_retry_duration());
   session.refusal_end_time = now + context_.random.add_jitter(duration);
   // The home edge hears when the player has all its stripes again, so it reports the shortfall.
   const bool is_urgent = demand == Demand::urgent_grant && session.is_streaming();

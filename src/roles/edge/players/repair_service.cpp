@@ -8,6 +8,7 @@ constexpr std::size_t max_request_count = 64;
 constexpr double audit_cost = 2;  // In stripes of the player's repair budget.
 
 bool has_queue_room(const EdgeContext& context, const EdgeSession& session, StripeMask mask) {
+  if (context.queue.get_cpu_shortage().refuses_repairs()) return false;
   const bool is_small = count_stripes(mask & ~session.direct_mask) <= small_repair_count;
   return !AdmissionPolicy{context.settings}.is_shed(
       is_small ? Demand::small_repair : Demand::large_repair, context.get_excess_backlog());
@@ -107,6 +108,10 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
            ? session.downlink_refusal_time
            : session.capacity_refusal_time) = now;
     }
+  }
+  if (const CpuShortage& shortage = context.queue.get_cpu_shortage();
+      shortage.refuses_repairs() && !refusal.sequences.empty()) {
+    refusal.retry_after = std::max(refusal.retry_after, shortage.get_retry_duration());
   }
   // An empty refusal tells a player on a new channel that its lease is adopted.
   if (!refusal.sequences.empty() || !request.lease.empty()) context.send_message(peer, refusal);

@@ -24,7 +24,7 @@ class SlowNetwork final : public Network {
     }
     const auto chunk_index = read_big_endian<std::uint16_t>(&header[header.size() - 6]);
     ++stripe_counts[{destination.get_ipv4() - 100, chunk_index, header[2]}];
-    max_delay = std::max(max_delay, now - chunk_times.at(chunk_index));
+    if (header[2] == 0) max_delay = std::max(max_delay, now - chunk_times.at(chunk_index));
   }
   [[nodiscard]] std::optional<SendProgress> get_send_progress() const override { return {{now}}; }
 
@@ -34,7 +34,7 @@ class SlowNetwork final : public Network {
   std::map<std::uint32_t, TimePoint> chunk_times;
   std::map<std::tuple<PeerIndex, std::uint32_t, std::uint8_t>, int> stripe_counts;
   std::size_t call_count = 0;
-  Duration max_delay{};
+  Duration max_delay{};  // Of stripe 0.
 
  private:
   Address previous_destination_;
@@ -54,6 +54,8 @@ class EgressQueueTest : public testing::Test {
     for (PeerIndex peer = 0; peer < player_count; ++peer) {
       queue.add_stripes(peer, {{}, sequence}, masks[peer], Delivery::direct);
       added_count += count_stripes(masks[peer]);
+      if (requests_repairs && !queue.get_cpu_shortage().refuses_repairs())
+        queue.add_stripes(peer, {{}, sequence}, 0b10, Delivery::repair);
     }
   }
 
@@ -80,6 +82,7 @@ class EgressQueueTest : public testing::Test {
   SequenceNumber sequence = SequenceNumber::from_parts(1, 0);
   std::vector<StripeMask> masks = std::vector<StripeMask>(player_count, 1);
   std::size_t added_count = 0;
+  bool requests_repairs = false;  // Of one further stripe of each chunk, for each player.
   IdleListener listener;
   EdgeContext context{make_edge_config(), network, listener, now};
   EgressQueue& queue = context.queue;
@@ -154,6 +157,47 @@ TEST_F(EgressQueueTest, DropsASurgeOfJoinsOnlyIfCoalescingDoesNotSuffice) {
   network.call_duration *= 3;
   run_edge(3s);
   EXPECT_FALSE(defer_datagram({}, {}, {}));
+}
+
+TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
+  start_shortage();
+  const CpuShortage& shortage = queue.get_cpu_shortage();
+  EXPECT_FALSE(shortage.is_active(now));
+  requests_repairs = true;
+  run_edge(3s);
+  network.max_delay = {};
+  const std::uint64_t repair_count = queue.get_counters().repair_count;
+  run_edge(3s);
+  EXPECT_LT(network.max_delay, 400ms);
+  EXPECT_GT(queue.get_counters().repair_count, repair_count + player_count);
+  EXPECT_TRUE(shortage.is_active(now));
+  EXPECT_GT(shortage.get_retry_duration(), 500ms);
+  EXPECT_LE(shortage.get_retry_duration(), 1s);
+
+  network.call_duration = {};
+  run_edge(100ms);
+  EXPECT_FALSE(shortage.refuses_repairs());
+  run_edge(2s);
+  EXPECT_FALSE(shortage.is_active(now));
+  EXPECT_EQ(shortage.get_retry_duration(), 0us);
+}
+
+TEST_F(EgressQueueTest, SendsAFogNodesQueuedStripesInOneCallWhileCpuTimeIsTheLimit) {
+  constexpr std::size_t chunk_count = 5;
+  network.call_duration = 20us;
+  masks.assign(player_count, 0);
+  for (std::size_t index = 0; index < chunk_count; ++index) {
+    add_chunk();
+    for (PeerIndex peer = 0; peer < player_count; ++peer)
+      queue.add_feed(peer, {{}, sequence}, Bytes{30}, /*is_repair=*/false);
+    queue.add_feed(index, {{}, sequence}, Bytes{31}, /*is_repair=*/true);
+  }
+  queue.cancel_all(player_count - 1);
+  run_edge(100ms, /*has_stream=*/false);
+  EXPECT_EQ(network.stripe_counts.size(), chunk_count * player_count);
+  EXPECT_THAT(network.stripe_counts, Each(Pair(testing::_, 1)));
+  EXPECT_LT(network.call_count, 2 * player_count);
+  EXPECT_FALSE(queue.has_queued_feed(0));
 }
 
 TEST_F(EgressQueueTest, ReturnsToTheEventLoopAfterATimeSlice) {

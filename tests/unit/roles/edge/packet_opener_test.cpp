@@ -34,8 +34,11 @@ class PacketOpenerTest : public testing::Test {
   std::vector<PacketType> deliver_output(const Address& source) {
     edge->handle_decoded(now, std::array{DecodedDatagram{source, output}});
     std::vector<PacketType> types;
-    for (const SentDatagram& datagram : network.take_datagrams())
+    for (const SentDatagram& datagram : network.take_datagrams()) {
       types.push_back(static_cast<PacketType>(datagram.bytes.at(0)));
+      if (types.back() == PacketType::sealed_reply)
+        reply = connection.receive_datagram(now, datagram.bytes);
+    }
     return types;
   }
 
@@ -50,12 +53,15 @@ class PacketOpenerTest : public testing::Test {
                                 random};
   Connection connection{identity, client_network, config.cluster->sites[0].edge};
   Bytes output;
+  Reception reply;
 };
 
 TEST_F(PacketOpenerTest, DeliversAMessageOnceAndOnlyFromItsChannelsAddress) {
   ASSERT_EQ(decode_datagram(seal_message(PlayerUpdate{.send_time = 1s})), DecodeResult::essential);
   EXPECT_EQ(deliver_output(Address::from_ipv4(101, 1)), std::vector{PacketType::path_challenge});
   EXPECT_EQ(deliver_output(client_address), std::vector{PacketType::sealed_reply});
+  ASSERT_NE(reply.find_message<EdgeStatus>(), nullptr);
+  EXPECT_EQ(reply.find_message<EdgeStatus>()->echoed_send_time, 1s);
   EXPECT_TRUE(deliver_output(client_address).empty());
 }
 
