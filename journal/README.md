@@ -155,6 +155,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
 - [cumulative-counts](cumulative-counts.md): Chunk totals that `sessions` merges, and the size of a week of records.
 - [session-records](session-records.md): Recording what each account saw.
+- [rehearsal](rehearsal.md): Real players against a deployed cluster, and how servers tell them from viewers.
+- [match-report](match-report.md): Viewer totals on the edges, the labels `stream` and `client`, and dating an outage.
 - [match-history](match-history.md): Past problems and long charts on the operations page, and `fogrelay preflight`.
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.
@@ -182,6 +184,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [layered-tree](layered-tree.md): The layers of `src/`.
 - [simulator](simulator.md): A parallel simulator that stays deterministic.
 - [socket-swarm](socket-swarm.md): Running thousands of nodes on real sockets in real time.
+- [time-dilation](time-dilation.md): A clock that waits for the slowest host, shared chunks, and the plan for 1.2 million viewers.
 - [scale-out](scale-out.md): Growing a run from 8 machines to 300.
 - [swarm-speed](swarm-speed.md): Fitting match day on one machine in real time.
 - [national-match-day](national-match-day.md): Why match day falls short at a tenth of the bitrate, and on many sites.

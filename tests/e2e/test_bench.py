@@ -299,7 +299,32 @@ def test_run_is_invalid_if_the_harness_stalls_or_a_process_dies(
     assert not is_running(swarm_pid)
 
 
-@pytest.mark.parametrize("routing", [[], ["--gateway"]], ids=["direct", "gateway"])
+@pytest.mark.real_time
+def test_dilated_run_waits_for_a_stalled_swarm_and_matches_the_simulator(tmp_path):
+    event = 'at_s = 2\nkind = "fog_corrupt"\nfraction = 0.2\nrate = 0.05\n'
+    scenario = write_scenario(tmp_path, event)
+    _, expected_report = run_bench(tmp_path, scenario, "--mode", "sim")
+    path = tmp_path / "dilated.json"
+    arguments = ["--mode", "sockets", "--time-dilation", "2", "--report", path]
+    with subprocess.Popen([FOGRELAY, "bench", scenario, *arguments]) as process:
+        swarm_pid = wait_until(lambda: find_child(process, "swarm"), "the swarm starts")
+        time.sleep(18)
+        os.kill(swarm_pid, signal.SIGSTOP)
+        time.sleep(3)
+        os.kill(swarm_pid, signal.SIGCONT)
+    report = json.loads(path.read_text())
+    assert process.returncode == 0 and report["valid"]
+    assert report["harness"]["real_duration_s"] > 2 * (8 + len(report["timeline"])) + 2.9
+    assert report["players"]["carried"] == expected_report["players"]["carried"]
+    assert report["delay_ms"]["p50"] == pytest.approx(expected_report["delay_ms"]["p50"], rel=0.25)
+    assert report["fog_quality"]["banned"]["corrupt"] > 0
+
+
+@pytest.mark.parametrize(
+    "routing",
+    [[], ["--gateway"], ["--gateway", "--time-dilation", "1.5"]],
+    ids=["direct", "gateway", "dilated"],
+)
 @pytest.mark.real_time
 def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     # Loopback addresses that depend on the process keep the fixed ports of parallel runs apart.

@@ -196,6 +196,16 @@ etcd::EtcdOptions read_etcd_options(const config_file::ConfigTable& table,
   return options;
 }
 
+std::optional<prefix_file::PrefixFile> read_prefixes(const config_file::ConfigTable& table) {
+  const auto path = table.find_path("prefix_file");
+  if (!path) return std::nullopt;
+  try {
+    return prefix_file::PrefixFile{*path};
+  } catch (const std::runtime_error& error) {
+    table.reject_value("prefix_file", error.what());
+  }
+}
+
 }  // namespace
 
 OriginFile read_origin_config(const config_file::ConfigTable& table,
@@ -244,6 +254,7 @@ EdgeFile read_edge_config(const config_file::ConfigTable& table,
   if (table.has_key("unlimited_accounts"))
     config.unlimited_accounts = table.get_strings("unlimited_accounts");
   file.session_limits = read_session_limits(table);
+  file.prefixes = read_prefixes(table);
 
   file.host = read_host_options(table, get_listen_address(table, site.edge, site.edge_hosts));
   config.resolve_address = posix::create_address_resolver(file.host.loop_options.bind_address);
@@ -278,13 +289,8 @@ SchedulerFile read_scheduler_config(const config_file::ConfigTable& table,
   file.host.loop_options.alternate_port =
       static_cast<std::uint16_t>(table.find_integer("alternate_port", 0, 65'535).value_or(0));
   config.resolve_address = posix::create_address_resolver(file.host.loop_options.bind_address);
-  if (const auto path = table.find_path("prefix_file")) {
-    try {
-      config.prefix_table = file.prefixes.emplace(*path).get_table();
-    } catch (const std::runtime_error& error) {
-      table.reject_value("prefix_file", error.what());
-    }
-  }
+  file.prefixes = read_prefixes(table);
+  if (file.prefixes) config.prefix_table = file.prefixes->get_table();
   table.reject_unknown_keys();
   return file;
 }

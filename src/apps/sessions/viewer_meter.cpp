@@ -15,6 +15,7 @@ constexpr std::size_t max_player_count = 1'000'000;
 
 ClientKind get_client_kind(const edge::PlayerSample& sample) {
   if (is_rehearsal_viewer(sample.viewer_id)) return ClientKind::rehearsal;
+  if (sample.transport == Transport::tcp) return ClientKind::tcp;
   return sample.transport == Transport::webrtc ? ClientKind::browser : ClientKind::native;
 }
 
@@ -41,7 +42,7 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
     return;
   }
   const ClientKind client = get_client_kind(sample);
-  if (!player.has_stream_name || (client != player.client && !update.is_leaving)) {
+  if (!player.has_stream_name || client != player.client) {
     player.client = client;
     player.has_stream_name = !sample.stream_name.empty();
     player.group = &find_group(sample, client);

@@ -11,8 +11,10 @@
 
 namespace fogrelay::sessions {
 
-enum class ClientKind : std::uint8_t { native, browser, rehearsal };
-inline constexpr std::array<std::string_view, 3> client_names{"native", "browser", "rehearsal"};
+// `tcp` is a native player or a browser without usable UDP.
+enum class ClientKind : std::uint8_t { native, browser, tcp, rehearsal };
+inline constexpr std::array<std::string_view, 4> client_names{"native", "browser", "tcp",
+                                                              "rehearsal"};
 
 struct ViewerGroup {
   std::string stream_name;

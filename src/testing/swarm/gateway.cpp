@@ -37,9 +37,10 @@ void run_gateway(const HostState& host) {
   }
   std::vector<std::size_t> routes;  // The socket's destination for each shard.
   for (const HostIndex target : deployment.shard_hosts) {
-    routes.push_back(target == own_index ? routes.size()
-                                         : deployment.get_shard_count() +
-                                               get_next_hop(own_index, target, host_count));
+    // With time dilation a step fills its bundles anyway, and a second hop would double the bytes.
+    const HostIndex next_hop =
+        host.plan.options.time_dilation > 1 ? target : get_next_hop(own_index, target, host_count);
+    routes.push_back(target == own_index ? routes.size() : deployment.get_shard_count() + next_hop);
   }
 
   const RunClock clock = host.wait_for_launch();
@@ -50,7 +51,9 @@ void run_gateway(const HostState& host) {
   const Duration real_step = clock.estimate_real_duration(gateway_step);
   while (clock.get_time() < host.plan.get_end_time()) {
     const TimePoint step_end_time = posix::get_monotonic_time() + real_step;
-    while (const std::size_t size = socket.receive_bundle(buffer)) {
+    const TimePoint step_time = clock.get_time();
+    std::size_t size = 0;
+    while ((size = socket.receive_bundle(buffer)) > 0) {
       ByteView bundle{buffer.data(), size};
       while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, {})) {
         if (packet->envelope.destination >= shard_indices.size()) break;
@@ -61,6 +64,7 @@ void run_gateway(const HostState& host) {
       if (posix::get_monotonic_time() > step_end_time) break;
     }
     socket.flush_bundles();
+    if (size == 0) host.shard_times.back() = step_time;  // Otherwise it has a backlog.
     std::this_thread::sleep_for(step_end_time - posix::get_monotonic_time());
   }
 }

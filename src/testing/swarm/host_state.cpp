@@ -21,7 +21,7 @@ HostState::HostState(const harness::RunPlan& run_plan, const Deployment& run_dep
       deployment(run_deployment),
       work_directory(std::move(directory)),
       bound_ports(deployment.get_shard_count()),
-      shard_times(deployment.get_shard_count()),
+      shard_times(deployment.get_shard_count() + 1),
       progress(deployment.get_shard_count()) {}
 
 RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const {

@@ -55,7 +55,8 @@ struct HostState {
   double inherited_resident_mib = 0;                    // What a server's process had at its fork.
   SharedArray<std::atomic<std::uint16_t>> bound_ports;  // By shard; 0 until it is built.
   SharedArray<std::atomic<std::int64_t>> launch_time_us{1};
-  // These two are for run_pacer. A shard sends nothing more with a time before its entry.
+  // These two are for run_pacer. A shard sends nothing more with a time before its entry. The
+  // last entry is the gateway's.
   SharedArray<std::atomic<TimePoint>> paced_time{1};
   SharedArray<std::atomic<TimePoint>> shard_times;
   SharedArray<harness::ShardProgress> progress;

@@ -27,6 +27,7 @@ class Pacer {
         options_(host.deployment.options),
         shards_(host.deployment.get_host_shards(options_.host_index)),
         host_times_(std::max<std::size_t>(options_.hosts.size(), 1)) {
+    if (options_.uses_gateway) shards_.push_back(host.deployment.get_shard_count());
     if (host_times_.size() > 1) socket_.emplace(options_.hosts[options_.host_index]);
   }
 

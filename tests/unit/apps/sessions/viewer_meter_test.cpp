@@ -85,11 +85,15 @@ TEST_F(ViewerMeterTest, DatesAStallByTheNewestChunk) {
   EXPECT_EQ(get_figures(11s).chunk_time, TimePoint{7s});
 }
 
-TEST_F(ViewerMeterTest, SeparatesBrowsersAndRehearsals) {
+TEST_F(ViewerMeterTest, SeparatesTheKindsOfClient) {
+  transport = Transport::tcp;
+  add_sample(10s);
+  ++viewer_id;
   transport = Transport::webrtc;
   add_sample(10s);
   viewer_id = rehearsal_viewer_marker << 32;
   add_sample(10s);
+  EXPECT_EQ(get_figures(11s, ClientKind::tcp).playing_count, 1);
   EXPECT_EQ(get_figures(11s, ClientKind::browser).playing_count, 1);
   EXPECT_EQ(get_figures(11s, ClientKind::rehearsal).playing_count, 1);
 }
