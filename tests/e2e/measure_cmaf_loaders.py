@@ -1,6 +1,7 @@
-"""Plays an encrypted ladder through each loader, with 40 ms of round trip and 1% loss. Run it as root.
+"""Plays an encrypted ladder through each loader, with 40 ms of round trip and 1% loss.
 
-It prints the share of fog nodes, the delay from the packager's upload to the screen, and the stalls.
+It prints the share of fog nodes, the delay from the packager's upload to the screen, and the
+stalls. Run it as root.
 """
 
 import argparse

@@ -125,8 +125,8 @@ def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
         assert "it has another version" in get_result(viewer)["error"]
         assert viewer.get_statistics()["abortedCount"] == 1
 
-        script = """try { new window.gateway.constructor({clusterUrl: "a", getToken() {}, ...arguments[0]}) }
-            catch (error) { return error.message }"""
+        script = """const options = {clusterUrl: "a", getToken() {}, ...arguments[0]};
+            try { new window.gateway.constructor(options) } catch (error) { return error.message }"""
         assert "cdnUrl must be an absolute" in viewer.execute_script(script, {"cdnUrl": "/live"})
         options = {"cdnUrl": cdn.url, "cdnTimeoutMs": 1}
         assert "cdnTimeoutMs must be a number" in viewer.execute_script(script, options)
