@@ -118,7 +118,8 @@ void AdmissionController::update_balance(TimePoint now, const SkipCounts& own_co
       ledger.get_starved_count() + 1.0 * audience.lowered_count - audience.covered_count;
   if (is_overloaded) {
     // The edge serves about as many players of other edges as it has itself.
-    const double guest_count = own_counts.player_count * nearby_counts.skipping_count /
+    const double guest_count = own_counts.player_count *
+                               (nearby_counts.skipping_count - nearby_counts.impaired_count) /
                                std::max(1.0, nearby_counts.player_count);
     player_count += own_counts.skipping_count + std::max(1.0, std::ceil(guest_count));
   }

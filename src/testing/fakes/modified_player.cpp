@@ -131,7 +131,8 @@ class ModifiedPlayer final : public Node {
                           .is_urgent = requests_stream,
                           .needs_start = !is_admitted,
                           .player_id = player_id_ + edge_index,
-                          .track_id = track_id_});
+                          .track_id = track_id_,
+                          .is_first_join = !is_admitted});
   }
 
   void request_repairs(TimePoint now, Edge& edge) {

@@ -1,6 +1,7 @@
 // What an edge has promised against what it can send. See journal/ledger.md.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <limits>
 #include <map>
@@ -9,6 +10,7 @@
 
 #include "base/token_bucket.h"
 #include "policy/admission.h"
+#include "policy/join_class.h"
 #include "wire/track.h"
 
 namespace fogrelay::edge {
@@ -60,7 +62,8 @@ struct Usage {
   StripeUsage<std::uint32_t> stripe_counts;
   Shortfall shortfall = Shortfall::none;
   bool is_settled = false;  // Its player is past the search that follows a join or a switch.
-  TimePoint renewal_time;   // Of its player, if it has `playing` stripes.
+  TimePoint renewal_time;   // These two are of its player, if it has `playing` stripes.
+  JoinClass join_class{};
 };
 
 // After it the audience must shrink, until the reserve covers the next cut.
@@ -148,6 +151,9 @@ class Ledger {
   }
   [[nodiscard]] int get_lease_count() const { return lease_count_; }
   [[nodiscard]] int get_lease_count(TrackId id) const { return get_total(id).lease_count; }
+  [[nodiscard]] int get_lease_count(JoinClass join_class) const {
+    return lease_counts_by_class_.at(static_cast<std::size_t>(join_class));
+  }
   // The leases that were last renewed before `time`, to a resolution of 250 ms.
   [[nodiscard]] int count_silent_leases(TimePoint time) const;
   [[nodiscard]] int get_shortfall_count() const { return shortfall_count_; }
@@ -232,8 +238,9 @@ class Ledger {
   double load_excess_ = 0;
   ByteRate capacity_;
   std::map<TrackId, TrackTotal> track_totals_;
-  StripeUsage<ByteRate> rates_;  // These five are sums over all tracks.
+  StripeUsage<ByteRate> rates_;  // This and the following counts are sums over all tracks.
   int lease_count_ = 0;
+  std::array<int, join_class_count> lease_counts_by_class_{};
   int shortfall_count_ = 0;
   int withdrawal_count_ = 0;
   int starved_count_ = 0;

@@ -4,21 +4,10 @@
 #include <array>
 #include <deque>
 
-#include "policy/reachability.h"
 #include "roles/edge/capacity/ledger.h"
 #include "transport/path.h"
 
 namespace fogrelay::edge {
-
-// The players of one class can reach the same fog nodes.
-enum class JoinClass : std::uint8_t {
-  symmetric = static_cast<int>(Reachability::symmetric),
-  port_restricted = static_cast<int>(Reachability::port_restricted),
-  cone = static_cast<int>(Reachability::easy),
-  fog_unreachable,
-  edge_only
-};
-inline constexpr std::size_t join_class_count = 5;
 
 // An unknown NAT type counts as symmetric.
 [[nodiscard]] JoinClass get_join_class(const PlayerUpdate& update, const Path& path);

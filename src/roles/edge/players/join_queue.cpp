@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/edge/players/queue_ticket.h"
+
 namespace fogrelay::edge {
 namespace {
 
@@ -9,6 +11,12 @@ namespace {
 // min_direct_share of the edge.
 constexpr int max_overtake_count = 64;
 constexpr double max_overtake_share = 0.1;  // Of the leases. It is the limit at a small edge.
+constexpr Duration max_join_delay = 2s;
+// Between the admitted shares of two NAT classes. See journal/nat-fairness.md.
+constexpr double max_share_gap = 0.06;
+constexpr double max_idle_fog_share = 0.15;
+constexpr double min_class_size = 8;
+constexpr std::array nat_classes{JoinClass::symmetric, JoinClass::port_restricted, JoinClass::cone};
 
 // A player whose rendition has no input moves to another one after its admission.
 bool has_input(const EdgeTrack& track) {
@@ -17,40 +25,54 @@ bool has_input(const EdgeTrack& track) {
 
 }  // namespace
 
-void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
-  EdgeSession& session = sessions_.get_session(peer);
-  session.player_start_time = std::min(
-      session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
-  if (!session.queue_position) {
-    sessions_.read_admitted_track(peer, update.lease);
-    session.queue_position = {.priority = sessions_.was_admitted(now, peer, update.lease)
-                                              ? JoinPriority::rejoin
-                                              : JoinPriority::first_join,
-                              .arrival_index = ++queue_counter_};
-    // A modified player can report any start, so an edge uses it only to rebuild its queue.
-    if (session.player_start_time < context_.start_time &&
-        now - context_.start_time < get_hold_duration(context_.settings)) {
-      session.queue_position->start_time = session.player_start_time;
-    }
-  }
-  // The player's class changes once it knows its NAT type.
-  erase_entries(peer, *session.queue_position);
-  if (session.is_first_join && !session.is_restart()) {
-    if (const auto priority = sessions_.take_over_session(now, peer))
-      session.queue_position->priority = *priority;
-  }
-  TrackQueues& queues = queues_[session.track->id];
-  queues.track = session.track;
-  queues.by_class.at(static_cast<std::size_t>(session.join_class))
-      .emplace(*session.queue_position, peer);
-  if (!update.is_queued_elsewhere) queues.counted_peers.insert(peer);
+JoinQueue::JoinQueue(const EdgeContext& context, PlayerSessions& sessions,
+                     const JoinClasses& join_classes, const RenditionPlanner& renditions)
+    : context_(context), sessions_(sessions), join_classes_(join_classes), renditions_(renditions) {
+  sessions.set_dequeue_handler(std::bind_front(&JoinQueue::erase_entries, this));
 }
 
-void JoinQueue::remove_player(PeerIndex peer) {
+void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   EdgeSession& session = sessions_.get_session(peer);
-  if (!session.queue_position) return;
-  erase_entries(peer, *session.queue_position);
-  session.queue_position.reset();
+  state::Queued entry{.player_start_time = now};
+  if (session.is_queued()) {
+    entry = *session.find_queue_entry();
+  } else {
+    sessions_.read_admitted_track(peer, update.lease);
+    session.lease_issuer.predecessor_player_id = 0;
+    entry.position = {.priority = sessions_.was_admitted(now, peer, update.lease)
+                                      ? JoinPriority::rejoin
+                                      : JoinPriority::first_join,
+                      .start_time = context_.config.get_wall_time(now),
+                      .arrival_index = ++queue_counter_};
+  }
+  if (update.queue_ticket && update.queue_ticket->start_time < entry.position.start_time) {
+    entry.position.start_time =
+        open_queue_ticket(*context_.config.keys, session.key.value(), update.queue_ticket)
+            .value_or(entry.position.start_time);
+  }
+  entry.is_delayed =
+      context_.config.get_wall_time(now) - entry.position.start_time > max_join_delay;
+  entry.player_start_time = std::min(entry.player_start_time,
+                                     now - std::clamp<Duration>(update.running_duration, 0us, 24h));
+  if (session.is_first_join && !session.is_restart()) {
+    entry.position.priority = sessions_.take_over_session(now, peer, entry.player_start_time)
+                                  .value_or(entry.position.priority);
+  }
+  // This erases the previous entries: the player's class changes once it knows its NAT type.
+  sessions_.apply_event(now, peer, event::Enqueue{entry});
+  TrackQueues& queues = queues_[session.track->id];
+  const auto class_index = static_cast<std::size_t>(session.join_class);
+  queues.track = session.track;
+  queues.by_class.at(class_index).emplace(entry.position, peer);
+  if (!update.is_queued_elsewhere) queues.counted_peers.at(class_index).insert(peer);
+}
+
+std::optional<QueueTicket> JoinQueue::make_ticket(const EdgeSession& session,
+                                                  const PlayerUpdate& update) const {
+  const QueueTicket ticket = issue_queue_ticket(*context_.config.keys, session.key.value(),
+                                                session.find_queue_entry()->position.start_time);
+  const bool is_presented = update.queue_ticket && update.queue_ticket->mac == ticket.mac;
+  return is_presented ? std::nullopt : std::optional{ticket};
 }
 
 void JoinQueue::record_admission(TimePoint now, PeerIndex peer) {
@@ -73,20 +95,26 @@ void JoinQueue::record_admission(TimePoint now, PeerIndex peer) {
 void JoinQueue::erase_entries(PeerIndex peer, const QueuePosition& position) {
   for (auto& [track_id, queues] : queues_) {
     for (WaitingQueue& queue : queues.by_class) queue.erase(position);
-    queues.counted_peers.erase(peer);
+    for (std::set<PeerIndex>& peers : queues.counted_peers) peers.erase(peer);
   }
+}
+
+std::size_t JoinQueue::TrackQueues::count_peers() const {
+  std::size_t count = 0;
+  for (const std::set<PeerIndex>& peers : counted_peers) count += peers.size();
+  return count;
 }
 
 std::size_t JoinQueue::get_waiting_count() const {
   std::size_t count = 0;
-  for (const auto& [track_id, queues] : queues_) count += queues.counted_peers.size();
+  for (const auto& [track_id, queues] : queues_) count += queues.count_peers();
   return count;
 }
 
 std::size_t JoinQueue::get_admissible_count() const {
   std::size_t count = 0;
   for (const auto& [track_id, queues] : queues_)
-    count += has_input(*queues.track) ? queues.counted_peers.size() : 0;
+    count += has_input(*queues.track) ? queues.count_peers() : 0;
   return count;
 }
 
@@ -100,7 +128,7 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
     // A freeze stops the players that rejoin, and not the restarts behind them.
     if (entry->first.priority == JoinPriority::rejoin &&
         context_.ledger.get_budget(Demand::join).reason == BudgetReason::frozen) {
-      entry = queue.lower_bound({.priority = JoinPriority::restart, .start_time = infinite_past});
+      entry = queue.lower_bound({.priority = JoinPriority::restart, .start_time = Duration::min()});
       if (entry == queue.end()) continue;
     }
     const auto& [position, peer] = *entry;
@@ -158,6 +186,41 @@ bool JoinQueue::has_cheap_waiting_player() const {
   return false;
 }
 
+std::optional<double> JoinQueue::get_admitted_share(JoinClass join_class) const {
+  const double admitted_count = context_.ledger.get_lease_count(join_class);
+  double player_count = admitted_count;
+  for (const auto& [track_id, queues] : queues_) {
+    if (!has_input(*queues.track)) continue;
+    player_count +=
+        static_cast<double>(queues.counted_peers.at(static_cast<std::size_t>(join_class)).size());
+  }
+  return player_count >= min_class_size ? std::optional{admitted_count / player_count}
+                                        : std::nullopt;
+}
+
+// A class that reaches few fog nodes needs whole streams of the edge, which the cheap joins of the
+// others never let accumulate. If stopping those leaves many fog slots idle, fairness costs too
+// much.
+std::optional<JoinClass> JoinQueue::find_lagging_class(JoinClass other_class) const {
+  const StripeUsage<ByteRate>& rates = context_.ledger.get_rates();
+  const std::optional<double> other_share = get_admitted_share(other_class);
+  if (other_class >= JoinClass::fog_unreachable || !other_share ||
+      rates.fog + rates.held_fog < context_.ledger.get_player_supply() * (1 - max_idle_fog_share)) {
+    return std::nullopt;
+  }
+  std::optional<JoinClass> lagging_class;
+  double min_share = *other_share - max_share_gap;
+  for (const JoinClass join_class : nat_classes) {
+    const double share = get_admitted_share(join_class).value_or(1);
+    if (share >= min_share ||
+        find_first_admissible(static_cast<std::size_t>(join_class)) == nullptr)
+      continue;
+    lagging_class = join_class;
+    min_share = share;
+  }
+  return lagging_class;
+}
+
 bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   const Ledger& ledger = context_.ledger;
   const EdgeSession& session = sessions_.get_session(peer);
@@ -168,6 +231,11 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
     return ledger.get_budget(Demand::restart).reason == BudgetReason::capacity;
   }
   const ByteRate cost = get_join_cost(peer);
+  if (!session.is_rejoining() && find_lagging_class(session.join_class)) return false;
+  const bool is_lagging = std::ranges::any_of(nat_classes, [&](JoinClass other_class) {
+    return find_lagging_class(other_class) == session.join_class;
+  });
+  if (is_lagging && cost <= ledger.get_budget(Demand::join).rate) return true;
   if (overtakes_.reservation_end_time && !session.is_rejoining()) {
     const std::optional<PeerIndex> overdue_peer = find_oldest_player();
     const bool has_free_stream = cost <= ledger.get_budget(Demand::join).rate;

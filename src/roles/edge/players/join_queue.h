@@ -13,16 +13,15 @@ class JoinQueue {
  public:
   // The references must outlive *this.
   JoinQueue(const EdgeContext& context, PlayerSessions& sessions, const JoinClasses& join_classes,
-            const RenditionPlanner& renditions)
-      : context_(context),
-        sessions_(sessions),
-        join_classes_(join_classes),
-        renditions_(renditions) {}
+            const RenditionPlanner& renditions);
+  JoinQueue(const JoinQueue&) = delete;
+  JoinQueue& operator=(const JoinQueue&) = delete;
 
-  // A player that already waits keeps its position.
+  // A player that already waits keeps its position. It leaves the queue with state::Queued.
   void add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
-  // Has no effect if the player does not wait.
-  void remove_player(PeerIndex peer);
+  // For the queued `session`. Returns nullopt if `update` has a ticket for its position.
+  [[nodiscard]] std::optional<QueueTicket> make_ticket(const EdgeSession& session,
+                                                       const PlayerUpdate& update) const;
   // Call before the admission of `peer`, which must still be in the queue.
   void record_admission(TimePoint now, PeerIndex peer);
   // The first player for which there is room. No lower JoinPriority passes one that rejoins, unless
@@ -47,7 +46,9 @@ class JoinQueue {
     const EdgeTrack* track = nullptr;
     // The classes have different limits, so they queue apart.
     std::array<WaitingQueue, join_class_count> by_class;
-    std::set<PeerIndex> counted_peers;
+    std::array<std::set<PeerIndex>, join_class_count> counted_peers;
+
+    [[nodiscard]] std::size_t count_peers() const;
   };
 
   // The admissions that have overtaken find_oldest_player, since that was last admitted.
@@ -67,6 +68,10 @@ class JoinQueue {
   [[nodiscard]] std::optional<PeerIndex> find_oldest_player() const;
   // Of the whole stream that the player would be admitted to.
   [[nodiscard]] ByteRate get_join_cost(PeerIndex peer) const;
+  // The share of the class's players that are admitted, if they are enough to tell.
+  [[nodiscard]] std::optional<double> get_admitted_share(JoinClass join_class) const;
+  // The NAT class that must be admitted next, because its share has fallen behind another's.
+  [[nodiscard]] std::optional<JoinClass> find_lagging_class(JoinClass other_class) const;
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer) const;
   [[nodiscard]] bool has_class_room(TimePoint now, JoinClass join_class, ByteRate cost,
                                     ByteRate free_rate) const;

@@ -12,13 +12,8 @@
 namespace fogrelay::edge {
 namespace {
 
-constexpr Duration admission_timeout = 1500ms;
-
-// The player has never been admitted, and leaves the choice of its track to the edge.
-bool is_first_join(const PlayerUpdate& update) {
-  return !update.is_rejoining && update.lease.empty() && update.needs_start &&
-         !update.admission_sequence.is_set();
-}
+// Each tick checks the access of one slice of the sessions with direct stripes.
+constexpr PeerIndex access_slice_count = 10;
 
 const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
   return update.stream_name.empty() && !config.stream_names.empty() ? config.stream_names.front()
@@ -51,7 +46,6 @@ bool PlayerService::try_use_padding_allowance(TimePoint now, const Address& sour
 }
 
 void PlayerService::handle_close(PeerIndex peer) {
-  queue_.remove_player(peer);
   for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);
   announced_peers_.erase(peer);
   real_queued_peers_.erase(peer);
@@ -61,7 +55,7 @@ void PlayerService::handle_close(PeerIndex peer) {
 
 bool PlayerService::authorize_without_catalog(TimePoint now, PeerIndex peer,
                                               const PlayerUpdate& update) {
-  if (!catalog_.get_catalog().streams.empty() || !is_first_join(update) || has_match_ended(update))
+  if (!catalog_.get_catalog().streams.empty() || !update.is_first_join || has_match_ended(update))
     return false;
   const std::string& name = get_stream_name(context_.config, update);
   const MatchId match = context_.config.get_current_match(derive_stream_id(name));
@@ -78,7 +72,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   const Catalog& catalog = catalog_.get_catalog();
   StreamError error = StreamError::none;
-  if (track != nullptr && is_first_join(update)) {
+  if (track != nullptr && update.is_first_join) {
     if (const CatalogStream* stream = find_stream(catalog, update.stream_name)) {
       track = context_.tracks.find_track(stream->renditions.front().id);
     } else if (!update.stream_name.empty()) {
@@ -89,14 +83,14 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   const bool awaits_catalog = authorize_without_catalog(now, peer, update);
   std::optional<StreamError> refusal = error;
   if (has_match_ended(update)) {
-    queue_.remove_player(peer);
+    sessions_.apply_event(now, peer, event::Dequeue{});
     refusal = StreamError::ended;
   } else if (track != nullptr && update.is_leaving) {
     return track;
   } else if (track != nullptr && track->stream != nullptr &&
-             (is_first_join(update) || update.is_rejoining) &&
+             (update.is_first_join || update.is_rejoining) &&
              matches_.has_missed_start(track->stream->id, track->id)) {
-    queue_.remove_player(peer);  // Its lease would name an earlier match.
+    sessions_.apply_event(now, peer, event::Dequeue{});  // Its lease would name an earlier match.
   } else if (const CatalogStream* successor = find_successor_stream(update)) {
     const std::uint64_t stream_id = derive_stream_id(successor->name);
     const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
@@ -158,10 +152,10 @@ void PlayerService::release_stripes_of_earlier_match(TimePoint now, const EdgeTr
 
 MatchId PlayerService::get_match(const PlayerUpdate& update) const {
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
-  if (!is_first_join(update) && track != nullptr && track->stream != nullptr && !track->is_stopped)
+  if (!update.is_first_join && track != nullptr && track->stream != nullptr && !track->is_stopped)
     return matches_.get_match(track->stream->id, track->id);
   const Catalog& catalog = catalog_.get_catalog();
-  const CatalogStream* stream = is_first_join(update)
+  const CatalogStream* stream = update.is_first_join
                                     ? find_stream(catalog, update.stream_name)
                                     : find_stream_of_track(catalog, update.track_id);
   if (stream == nullptr)
@@ -183,7 +177,7 @@ const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& up
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   const Catalog& catalog = catalog_.get_catalog();
   return (track == nullptr || track->stream == nullptr) && update.is_home &&
-                 !is_first_join(update) && catalog.version >= update.catalog_version
+                 !update.is_first_join && catalog.version >= update.catalog_version
              ? find_stream(catalog, update.stream_name)
              : nullptr;
 }
@@ -192,8 +186,8 @@ std::optional<StreamError> PlayerService::refuse_update(TimePoint now, PeerIndex
                                                         const PlayerUpdate& update,
                                                         std::uint64_t stream_id,
                                                         MatchAccess access) {
-  queue_.remove_player(peer);
-  if (is_first_join(update)) {
+  sessions_.apply_event(now, peer, event::Dequeue{});
+  if (update.is_first_join) {
     if (access == MatchAccess::needs_token) {
       // The next handshake verifies the player's present token, and names the cause of a denial.
       context_.server.request_token(now, peer);
@@ -203,7 +197,7 @@ std::optional<StreamError> PlayerService::refuse_update(TimePoint now, PeerIndex
     const std::optional<MatchId>& match = context_.server.get_peer(peer).match;
     const EdgeTrack* own_track = sessions_.get_session(peer).track;
     const bool is_own_track = own_track != nullptr && own_track->id == update.track_id;
-    if (is_own_track) sessions_.end_session(now, peer);
+    if (is_own_track) sessions_.apply_event(now, peer, event::End{});
     // The player has missed the end of its match, or its track now carries another stream. Fog
     // nodes would sustain it, so it must end its session and join again.
     if (is_own_track || access == MatchAccess::needs_token || !match ||
@@ -228,8 +222,7 @@ bool PlayerService::is_stream_removed(TrackId track_id) const {
 }
 
 bool PlayerService::is_stream_replaced(const PlayerUpdate& update) const {
-  if (is_first_join(update) || catalog_.get_catalog().version < update.catalog_version)
-    return false;
+  if (update.is_first_join || catalog_.get_catalog().version < update.catalog_version) return false;
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   if (track == nullptr || track->stream == nullptr) return false;
   if (update.match && update.match->stream_id != track->stream->id) return true;
@@ -270,13 +263,9 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     const bool has_ended = matches_.is_in_break(*track);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);
   }
-  // A repeated request to rejoin finds the new session, which is still in discovery.
-  if (update.is_rejoining && session.is_streaming()) sessions_.end_session(now, peer);
-  session.is_first_join = is_first_join(update);
-  if ((update.is_rejoining || session.is_first_join) && is_admission_stale(now, peer)) {
-    session.admission_time.reset();
-    sessions_.end_session(now, peer);
-  }
+  session.is_first_join = update.is_first_join;
+  if (update.is_first_join || update.is_rejoining)
+    sessions_.apply_event(now, peer, make_join_event(now));
   if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
   RenditionExclusion exclusion = get_exclusion(update);
   session.max_rate = exclusion.max_rate;
@@ -289,7 +278,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   if (session.has_lease() || !update.is_home ||
       !context_.rollout.admits_account(context_.server.get_peer(peer).id)) {
-    queue_.remove_player(peer);
+    sessions_.apply_event(now, peer, event::Dequeue{});
   } else {
     queue_.add_player(now, peer, update);
     if (!update.is_queued_elsewhere && !is_rehearsal_viewer(context_.server.get_peer(peer).id))
@@ -297,7 +286,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     if (queue_.find_next_player(now) == peer) admit_player(now, peer);
   }
 
-  if (session.state == SessionState::announced) session.state = SessionState::discovering;
+  sessions_.apply_event(now, peer, event::Update{});
   if (session.has_lease()) update_supply(now, peer, update);
   switcher_.apply_limits(now, peer);
   EdgeStatus status = sessions_.make_status(now, peer);
@@ -306,7 +295,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     status.catalog = catalog_.get_update(update.catalog_version);
     add_keys(context_, peer, *session.track, update, status);
   }
-  if (session.queue_position && !status.is_unavailable)
+  if (session.is_queued()) status.queue_ticket = queue_.make_ticket(session, update);
+  if (session.is_queued() && !status.is_unavailable)
     status.referral_site_id = queue_.take_referral(session);
   status.has_starved_players =
       context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
@@ -355,7 +345,7 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
   if (update.is_discovery_complete &&
       (std::exchange(session.is_searching, false) || !session.is_streaming())) {
-    session.state = SessionState::streaming;
+    sessions_.apply_event(now, peer, event::CompleteDiscovery{});
     sessions_.update_reservations(now, peer);
     if (session.is_home)
       join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
@@ -411,10 +401,11 @@ void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
 void PlayerService::run_tick(TimePoint now) {
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
+  check_access_slice(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
     if (matches_.is_in_break(*sessions_.get_session(*peer).track) || !has_access(now, *peer)) {
-      queue_.remove_player(*peer);
+      sessions_.apply_event(now, *peer, event::Dequeue{});
       continue;
     }
     admit_player(now, *peer);
@@ -423,11 +414,17 @@ void PlayerService::run_tick(TimePoint now) {
   }
 }
 
+void PlayerService::check_access_slice(TimePoint now) {
+  access_slice_index_ = (access_slice_index_ + 1) % access_slice_count;
+  const std::vector<DirectGrant>& grants = sessions_.get_direct_grants();
+  for (PeerIndex peer = access_slice_index_; peer < grants.size(); peer += access_slice_count) {
+    if (grants[peer].mask != 0 && !has_access(now, peer))
+      sessions_.release_direct_stripes(now, peer);
+  }
+}
+
 void PlayerService::run_maintenance(TimePoint now) {
   sessions_.remove_expired(now);
-  for (const PeerIndex peer : sessions_.list_direct_peers()) {
-    if (!has_access(now, peer)) sessions_.release_direct_stripes(now, peer);
-  }
   allocator_.shed_load(now);
   renditions_.plan_switches(now, queue_.get_admissible_count());
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
@@ -440,7 +437,7 @@ bool PlayerService::is_real_viewer_waiting() {
   // It stops at the first waiting viewer, so a long queue costs nothing.
   while (!real_queued_peers_.empty()) {
     const EdgeSession& session = sessions_.get_session(*real_queued_peers_.begin());
-    if (session.queue_position && session.track->has_live_stream())
+    if (session.is_queued() && session.track->has_live_stream())
       return context_.ledger.get_budget(Demand::join).reason != BudgetReason::frozen;
     real_queued_peers_.erase(real_queued_peers_.begin());
   }
@@ -450,11 +447,10 @@ bool PlayerService::is_real_viewer_waiting() {
 void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
   queue_.record_admission(now, peer);
-  queue_.remove_player(peer);
   renditions_.admit_player(now, peer);
-  session.state = SessionState::announced;
+  sessions_.apply_event(now, peer, event::Admit{now});
   session.is_home = session.needs_start = true;
-  session.admission_time = now;
+  session.has_switched = false;
   session.lease_issuer.player_id = session.key.value().player_id;
   session.lease_issuer.start_time = context_.config.get_wall_time(now);
   session.stream_evidence = {};
@@ -463,13 +459,8 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   ++admitted_count_;
 }
 
-// An admission must not take effect seconds later, while the edge admits nobody.
-bool PlayerService::is_admission_stale(TimePoint now, PeerIndex peer) {
-  // A reliable connection delivers the admission, however late: cancelling it would be an eviction.
-  if (sessions_.get_session(peer).is_admission_reliable) return false;
-  const std::optional<TimePoint> admission_time = sessions_.get_session(peer).admission_time;
-  return admission_time && now - *admission_time > admission_timeout &&
-         context_.ledger.get_budget(Demand::join).reason != BudgetReason::capacity;
+event::Join PlayerService::make_join_event(TimePoint now) const {
+  return {now, context_.ledger.get_budget(Demand::join).reason != BudgetReason::capacity};
 }
 
 void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence) {
@@ -511,7 +502,8 @@ bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, Sequ
 }
 
 void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
-  if (announced_peers_.contains(peer) && is_admission_stale(now, peer)) return;
+  const auto* offered = std::get_if<state::Offered>(&sessions_.get_session(peer).state);
+  if (offered != nullptr && is_offer_void(offered->offer, make_join_event(now))) return;
   if (!has_access(now, peer)) return;
   EdgeStatus status = sessions_.make_status(now, peer);
   const EdgeSession& session = sessions_.get_session(peer);

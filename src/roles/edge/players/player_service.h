@@ -91,8 +91,9 @@ class PlayerService {
   // True if a viewer that is not of a rehearsal waits for capacity.
   [[nodiscard]] bool is_real_viewer_waiting();
   void admit_player(TimePoint now, PeerIndex peer);
-  // True if an admission is void, provided that the player has not received it.
-  [[nodiscard]] bool is_admission_stale(TimePoint now, PeerIndex peer);
+  [[nodiscard]] event::Join make_join_event(TimePoint now) const;
+  // Releases the direct stripes of viewers that have lost their access.
+  void check_access_slice(TimePoint now);
   void choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence);
   // Returns false, with no effect, if spare capacity cannot send the chunks from `start` in time.
   [[nodiscard]] bool reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start);
@@ -115,6 +116,7 @@ class PlayerService {
   std::set<PeerIndex> announced_peers_;        // They may not have received their admission.
   std::map<TrackId, MatchId> served_matches_;  // To which the direct stripes of each track belong.
   TimePoint catch_up_end_time_;
+  PeerIndex access_slice_index_ = 0;
   std::uint64_t admitted_count_ = 0;
   PlaybackStatistics playback_;
 };

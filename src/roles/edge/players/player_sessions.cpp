@@ -10,7 +10,6 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration rejoin_priority_duration = 4h;  // After the lease's expiry.
-constexpr std::size_t max_held_count = 400'000;
 // Players report skips with their renewals, so an overload may be this much older than it seems.
 constexpr Duration overload_detection_delay = 500ms;
 constexpr Duration unavailable_duration = 1200ms;
@@ -58,6 +57,21 @@ EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
   return sessions_[peer];
 }
 
+void PlayerSessions::apply_event(TimePoint now, PeerIndex peer, const SessionEvent& event) {
+  EdgeSession& session = get_session(peer);
+  const bool had_lease = session.has_lease();
+  const SessionState previous = std::exchange(session.state, get_next_state(session.state, event));
+  if (const auto* entry = std::get_if<state::Queued>(&previous);
+      entry != nullptr && (!session.is_queued() || std::holds_alternative<event::Enqueue>(event))) {
+    handle_dequeue_(peer, entry->position);
+  }
+  if (!had_lease || session.has_lease()) return;
+  session.is_home = false;
+  session.shortfall = Shortfall::none;
+  session.supply = {};
+  release_direct_stripes(now, peer);
+}
+
 MatchAccess PlayerSessions::authorize_track(TimePoint now, PeerIndex peer, const EdgeTrack& track,
                                             ByteView lease) {
   const MatchAccess access = context_.server.authorize_peer(
@@ -84,10 +98,9 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
       if (update.send_time < sessions_[other->second].send_time) return false;
       context_.server.close_channel(now, other->second);
     }
-    if (auto held = held_sessions_.extract(key)) {
-      session = std::move(held.mapped());
-      session.has_left = false;
-      session.is_admission_reliable = false;  // The old channel delivers nothing more.
+    if (std::optional<EdgeSession> held = held_sessions_.take_session(key)) {
+      session = std::move(*held);
+      apply_event(now, peer, event::Reconnect{});
       session.may_overdraw_repairs = context_.server.get_peer(peer).is_reliable();
       direct_grants_[peer] = {session.direct_mask, session.track->id};
     }
@@ -99,7 +112,7 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
   if (const std::optional<MatchId>& match = context_.server.get_peer(peer).match;
       match && session.has_lease() && session.track->stream != nullptr &&
       session.track->stream->id != match->stream_id && !update.is_leaving) {
-    end_session(now, peer);
+    apply_event(now, peer, event::End{});
   }
   session.send_time = update.send_time;
   session.renewal_time = now;
@@ -109,34 +122,27 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
 void PlayerSessions::detach_session(PeerIndex peer) {
   EdgeSession session = std::exchange(get_session(peer), {});
   direct_grants_[peer] = {};
+  if (session.is_queued()) handle_dequeue_(peer, session.find_queue_entry()->position);
   if (session.key) attached_peers_.erase(*session.key);
-  const bool is_held = session.has_left ||
+  const bool is_held = session.has_left() ||
                        (session.is_confirmed() &&
                         (session.is_home || session.direct_mask != 0 || session.has_shortfall()));
-  if (session.key && is_held && held_sessions_.size() < max_held_count) {
-    const PlayerKey key = *session.key;
-    held_sessions_.emplace(key, std::move(session));
-  }
-}
-
-void PlayerSessions::end_session(TimePoint now, PeerIndex peer) {
-  EdgeSession& session = sessions_[peer];
-  session.state = SessionState::unadmitted;
-  session.is_home = false;
-  session.shortfall = Shortfall::none;
-  session.supply = {};
-  release_direct_stripes(now, peer);
+  if (!session.key || !is_held) return;
+  const TimePoint expiry_time =
+      session.renewal_time +
+      (session.has_left() ? context_.settings.grace_period : get_hold_duration(context_.settings));
+  held_sessions_.add_session(std::move(session), expiry_time);
 }
 
 void PlayerSessions::handle_leave(TimePoint now, PeerIndex peer, bool may_restart) {
   EdgeSession& session = sessions_[peer];
-  session.has_left = session.is_home && session.is_confirmed();
-  const bool is_held = session.has_left && may_restart;
-  if (session.has_left && !is_held) release_to_successor(session);
+  const bool is_counted = session.is_home && session.is_confirmed();
+  const bool is_held = is_counted && may_restart;
+  if (is_counted && !is_held) release_to_successor(session);
   const std::uint32_t fog_count = session.supply.get_usage().stripe_counts.fog;
   Usage held_usage = session.entitlement.get_usage();
   held_usage.stripe_counts = {.held_fog = fog_count, .held_direct = data_stripe_count - fog_count};
-  end_session(now, peer);
+  apply_event(now, peer, event::Leave{session.is_home});
   if (is_held) context_.ledger.update_usage(session.entitlement, held_usage);
   context_.server.close_channel(now, peer);
 }
@@ -152,40 +158,52 @@ void PlayerSessions::release_to_successor(const EdgeSession& session) {
       std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
 }
 
-std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, PeerIndex peer) {
-  EdgeSession& successor = sessions_[peer];
-  const std::uint64_t viewer_id = context_.server.get_peer(peer).id;
-  const auto is_predecessor = [&](const EdgeSession& session) {
-    const Duration overlap = session.renewal_time - successor.player_start_time;
-    return session.has_left ? overlap <= max_leave_overlap
-                            : overlap <= max_renewal_overlap && is_silent_session(now, session);
-  };
+std::optional<EdgeSession> PlayerSessions::take_session(TimePoint now, std::uint64_t viewer_id,
+                                                        const SessionPredicate& is_match) {
   for (auto entry = attached_peers_.lower_bound({viewer_id});
        entry != attached_peers_.end() && entry->first.viewer_id == viewer_id; ++entry) {
-    if (!is_predecessor(sessions_[entry->second])) continue;
+    if (!is_match(sessions_[entry->second])) continue;
     context_.server.close_channel(now, entry->second);  // The session is then a held one.
     break;
   }
-  for (auto entry = held_sessions_.lower_bound({viewer_id});
-       entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
-    if (!is_predecessor(entry->second)) continue;
-    const EdgeSession& predecessor = entry->second;
-    const StripeUsage<std::uint32_t>& counts = predecessor.entitlement.get_usage().stripe_counts;
-    const bool is_reserved = predecessor.track->stream == successor.track->stream &&
-                             counts.entitled + counts.held_fog + counts.held_direct > 0;
-    if (is_reserved) successor.admitted_track_id = get_admitted_track(predecessor).id;
-    // No edge has held direct stripes in place of the fog stripes that the successor cannot use.
-    const bool needs_more_egress =
-        successor.join_class == JoinClass::edge_only &&
-        counts.held_fog + predecessor.supply.get_usage().stripe_counts.fog > 0;
-    if (!predecessor.has_left && takeover_times_.size() < max_held_count)
-      takeover_times_[entry->first] = now;
-    release_to_successor(predecessor);
-    held_sessions_.erase(entry);
-    return is_reserved && !needs_more_egress ? JoinPriority::reserved_restart
-                                             : JoinPriority::restart;
-  }
-  return std::nullopt;
+  const EdgeSession* session = held_sessions_.find_session(viewer_id, is_match);
+  return session != nullptr ? held_sessions_.take_session(session->key.value()) : std::nullopt;
+}
+
+std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, PeerIndex peer,
+                                                              TimePoint player_start_time) {
+  const std::optional<EdgeSession> predecessor =
+      take_session(now, context_.server.get_peer(peer).id, [&](const EdgeSession& session) {
+        const Duration overlap = session.renewal_time - player_start_time;
+        return session.has_left()
+                   ? overlap <= max_leave_overlap
+                   : overlap <= max_renewal_overlap && is_silent_session(now, session);
+      });
+  if (!predecessor) return std::nullopt;
+  EdgeSession& successor = sessions_[peer];
+  successor.lease_issuer.predecessor_player_id = predecessor->lease_issuer.player_id;
+  const StripeUsage<std::uint32_t>& counts = predecessor->entitlement.get_usage().stripe_counts;
+  const bool is_reserved = predecessor->track->stream == successor.track->stream &&
+                           counts.entitled + counts.held_fog + counts.held_direct > 0;
+  if (is_reserved) successor.admitted_track_id = get_admitted_track(*predecessor).id;
+  // No edge has held direct stripes in place of the fog stripes that the successor cannot use.
+  const bool needs_more_egress =
+      successor.join_class == JoinClass::edge_only &&
+      counts.held_fog + predecessor->supply.get_usage().stripe_counts.fog > 0;
+  if (!predecessor->has_left() && takeover_times_.size() < HeldSessions::max_session_count)
+    takeover_times_[predecessor->key.value()] = now;
+  release_to_successor(*predecessor);
+  return is_reserved && !needs_more_egress ? JoinPriority::reserved_restart : JoinPriority::restart;
+}
+
+// A predecessor that has renewed since was only out of contact, and has joined again.
+void PlayerSessions::end_predecessor(TimePoint now, const Lease& lease) {
+  if (lease.predecessor_player_id == 0) return;
+  take_session(now, lease.viewer_id, [&](const EdgeSession& session) {
+    return session.lease_issuer.player_id == lease.predecessor_player_id && !session.is_home &&
+           session.is_confirmed() &&
+           context_.config.get_wall_time(session.renewal_time) < lease.start_time;
+  });
 }
 
 void PlayerSessions::remove_expired(TimePoint now) {
@@ -196,19 +214,9 @@ void PlayerSessions::remove_expired(TimePoint now) {
   // If many have fallen silent together, they have more likely moved to another edge than left.
   const bool have_left =
       static_cast<double>(get_held_count()) < max_silent_share * context_.ledger.get_lease_count();
-  std::erase_if(held_sessions_, [&](const auto& entry) {
-    const EdgeSession& session = entry.second;
-    const Duration duration =
-        session.has_left ? context_.settings.grace_period : get_hold_duration(context_.settings);
-    if (now - session.renewal_time <= duration) return false;
-    if (have_left || session.has_left) release_to_successor(session);
-    return true;
-  });
-}
-
-std::size_t PlayerSessions::get_held_count() const {
-  return static_cast<std::size_t>(std::ranges::count_if(
-      held_sessions_, [](const auto& entry) { return entry.second.has_lease(); }));
+  while (const std::optional<EdgeSession> session = held_sessions_.take_expired_session(now)) {
+    if (have_left || session->has_left()) release_to_successor(*session);
+  }
 }
 
 bool PlayerSessions::is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const {
@@ -233,9 +241,11 @@ bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack&
   // Several edges may have admitted the player. Its lease is from the one that it chose.
   read_admitted_track(peer, lease);
   if (!session.has_lease()) {
-    session.lease_issuer.start_time = parse_lease(lease).value().start_time;
-    session.admission_time.reset();
-    session.state = SessionState::streaming;
+    const Lease content = parse_lease(lease).value();
+    end_predecessor(now, content);
+    session.lease_issuer.start_time = content.start_time;
+    session.lease_issuer.predecessor_player_id = content.predecessor_player_id;
+    apply_event(now, peer, event::AdoptLease{});
     session.track = &track;
     update_reservations(now, peer);
   }
@@ -255,7 +265,8 @@ Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) co
               .stripe_counts = {.direct = count_stripes(direct_mask)},
               .shortfall = session.shortfall,
               .is_settled = !session.is_settling(session.renewal_time),
-              .renewal_time = session.renewal_time};
+              .renewal_time = session.renewal_time,
+              .join_class = session.join_class};
   if (!session.has_lease() || !session.is_home) return usage;
   StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
   counts.playing = data_stripe_count;
@@ -331,7 +342,8 @@ void PlayerSessions::release_direct_stripes(TimePoint now, PeerIndex peer) {
 }
 
 bool PlayerSessions::is_admitted_in_overload(const EdgeSession& session) const {
-  return context_.overload_start_time && !session.admission_time &&
+  const auto* streaming = std::get_if<state::Streaming>(&session.state);
+  return context_.overload_start_time && streaming != nullptr && streaming->is_adopted &&
          session.lease_issuer.start_time >=
              context_.config.get_wall_time(*context_.overload_start_time -
                                            overload_detection_delay);
@@ -349,7 +361,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_[peer];
   EdgeStatus status{.is_admitted = session.has_lease(),
                     .is_unavailable = context_.is_unavailable || now < session.move_end_time ||
-                                      (session.has_lease() && is_admitted_in_overload(session)),
+                                      is_admitted_in_overload(session),
                     .track_id = session.track->id};
   if (status.is_unavailable || now < session.refusal_end_time) {
     status.referral_site_id = context_.referral_site_id;
@@ -364,7 +376,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
     status.overflow_url = get_overflow_url(context_, now, peer, session.track->stream);
     return status;
   }
-  session.is_admission_reliable = context_.server.get_peer(peer).is_reliable();
+  apply_event(now, peer, event::SendStatus{context_.server.get_peer(peer).is_reliable()});
   status.retry_after = std::max(0us, session.refusal_end_time.value_or(now) - now);
   // The player cannot ask for chunks that this edge has not heard of, so it is told why none come.
   if (context_.is_unavailable)

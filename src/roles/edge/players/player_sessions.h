@@ -1,136 +1,14 @@
-// An edge's state for each player, and what that state commits the edge to.
+// The sessions of an edge's players, and what they commit the edge to.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
-#include "policy/join_room.h"
-#include "policy/stream_evidence.h"
 #include "roles/edge/edge_context.h"
-#include "roles/edge/players/join_classes.h"
-#include "transport/lease_issuer.h"
-#include "transport/playback_counts.h"
+#include "roles/edge/players/held_sessions.h"
 
 namespace fogrelay::edge {
-
-inline constexpr Duration pacing_interval = 50ms;
-inline constexpr Duration waiting_retry_interval = 3s;
-inline constexpr Duration renewal_timeout = 3s;  // After it, a player counts as out of contact.
-
-// Names one running player. A viewer can have several.
-struct PlayerKey {
-  std::uint64_t viewer_id = 0;
-  std::uint64_t player_id = 0;
-  auto operator<=>(const PlayerKey&) const = default;
-};
-
-// In the order of admission.
-enum class JoinPriority : std::uint8_t {
-  reserved_restart,  // A viewer's new process, for which the edges have held the bandwidth.
-  rejoin,            // A running player whose earlier session has ended.
-  restart,
-  first_join,
-};
-
-struct QueuePosition {
-  JoinPriority priority = JoinPriority::first_join;
-  TimePoint start_time = infinite_future;  // Set if the player has waited since before the edge.
-  std::uint64_t arrival_index = 0;
-  auto operator<=>(const QueuePosition&) const = default;
-};
-
-enum class SessionState : std::uint8_t {
-  unadmitted,
-  announced,    // The edge has admitted a player that may have left the queue.
-  discovering,  // The player has confirmed its admission, and searches for fog nodes.
-  streaming,    // It has finished that search, or has presented a lease.
-};
-
-struct DirectGrant {
-  StripeMask mask = 0;
-  TrackId track_id;
-  std::uint8_t burst_count = data_stripe_count;  // The most stripes of a chunk per pacing_interval.
-};
-
-struct EdgeSession {
-  std::optional<PlayerKey> key;             // From the first PlayerUpdate.
-  const EdgeTrack* track = nullptr;         // Set with `key` or a lease.
-  const EdgeTrack* next_track = nullptr;    // Set while a switch is pending.
-  std::optional<TimePoint> limit_time;      // Since when max_rate has excluded `track`.
-  TimePoint switch_time;                    // When `track` was selected.
-  ByteRate previous_fog_rate;               // What it had from fog nodes before that.
-  TimePoint decline_time = infinite_past;   // When an offer of a switch last expired.
-  std::vector<TrackId> excluded_track_ids;  // See RenditionExclusion.
-  Bitrate max_rate;                         // These two are as in the last PlayerUpdate.
-  SequenceNumber playback_sequence;
-  std::optional<MatchId> match;  // PlayerUpdate::match of the latest accepted update.
-  Bitrate pacing_rate;           // Of direct stripes. Zero: unpaced.
-
-  // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
-  bool is_first_join = false;
-  SessionState state = SessionState::unadmitted;
-  std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
-  bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
-  bool is_admission_reliable = false;        // It was sent on the current, reliable connection.
-  bool has_left = false;                     // The viewer was admitted, and has stopped its player.
-  // The session has moved to TCP. Repairs that UDP lost may have emptied repair_bucket.
-  bool may_overdraw_repairs = false;
-  JoinClass join_class{};
-  bool is_home = false;  // These five are as in the last PlayerUpdate.
-  bool is_downlink_slow = false;
-  bool needs_start = false;
-  std::uint32_t fog_stripe_count = 0;
-  std::uint32_t other_direct_count = 0;
-  StripeMask direct_mask = 0;
-
-  TimePoint throttle_end_time = infinite_past;  // After StreamVerdict::excess_stripes.
-  std::optional<TimePoint> refusal_end_time;
-  std::optional<TimePoint> move_end_time;  // Until then the player is asked to use another edge.
-  LeaseIssuer lease_issuer;
-  std::optional<TimePoint> admission_time;  // Set if this edge admitted the player.
-  TimePoint renewal_time;
-  std::optional<Duration> send_time;
-  SequenceNumber start_sequence;
-  std::optional<QueuePosition> queue_position;    // Set while the player waits for admission.
-  TimePoint player_start_time = infinite_future;  // Of a waiting player, at the latest.
-  TokenBucket repair_bucket{0, 1e9};              // These two are in stripes.
-  TokenBucket ordinary_repair_bucket{0, 1e9};
-  TokenBucket padded_reply_bucket{0.1, 16};  // One path measurement at an RTT of 0.5 s.
-  // When the edge last refused a repair that the player's downlink could not carry, and any other.
-  TimePoint downlink_refusal_time = infinite_past;
-  TimePoint capacity_refusal_time = infinite_past;
-  Shortfall shortfall = Shortfall::none;
-  TimePoint shortfall_time;  // Of the latest refusal or withdrawal.
-  Reservation supply;        // On `track`.
-  Reservation entitlement;   // It outlives a switch, a stopped rendition and an absence.
-  StreamEvidence stream_evidence;
-  PlaybackTotals received_totals;
-
-  [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
-  [[nodiscard]] bool has_shortfall() const { return shortfall != Shortfall::none; }
-  [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
-  [[nodiscard]] bool is_streaming() const { return state == SessionState::streaming; }
-  // True until a player has had time to find fog nodes after its admission or switch.
-  [[nodiscard]] bool is_settling(TimePoint now) const {
-    return now - switch_time < settling_duration;
-  }
-  [[nodiscard]] bool is_switching(TimePoint now) const {
-    return next_track != nullptr || (is_settling(now) && switch_time != admission_time);
-  }
-  [[nodiscard]] std::uint32_t count_supplied_stripes(StripeMask mask) const {
-    return count_stripes(mask) + fog_stripe_count + other_direct_count;
-  }
-  [[nodiscard]] bool has_priority(JoinPriority priority) const {
-    return queue_position && queue_position->priority == priority;
-  }
-  // True if the player waits in place of an admitted one of the same viewer.
-  [[nodiscard]] bool is_restart() const {
-    return has_priority(JoinPriority::reserved_restart) || has_priority(JoinPriority::restart);
-  }
-  [[nodiscard]] bool is_rejoining() const {
-    return queue_position && !has_priority(JoinPriority::first_join);
-  }
-};
 
 // A session outlives its channel: unless the player has left, the edge holds the session's
 // reservations for the grace period.
@@ -141,7 +19,13 @@ class PlayerSessions {
     sessions_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
   }
 
+  using DequeueHandler = std::function<void(PeerIndex peer, const QueuePosition& position)>;
+  // It is called whenever a session leaves state::Queued, or enters it again.
+  void set_dequeue_handler(DequeueHandler handler) { handle_dequeue_ = std::move(handler); }
+
   [[nodiscard]] EdgeSession& get_session(PeerIndex peer);
+  // Changes the session's state. If that ends its lease, this releases all that it has reserved.
+  void apply_event(TimePoint now, PeerIndex peer, const SessionEvent& event);
   void prefetch_session(PeerIndex peer) const {
     if (peer < sessions_.size()) prefetch_object(sessions_[peer]);
   }
@@ -159,8 +43,6 @@ class PlayerSessions {
   [[nodiscard]] bool attach_session(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // Call when the channel closes.
   void detach_session(PeerIndex peer);
-  // Releases the lease and the direct stripes.
-  void end_session(TimePoint now, PeerIndex peer);
   // Ends the session, and closes its channel. If the player `may_restart`, joins must leave its
   // entitlement free for the grace period.
   void handle_leave(TimePoint now, PeerIndex peer, bool may_restart);
@@ -168,7 +50,8 @@ class PlayerSessions {
   // overdue, and gives its entitlement to the waiting `peer`. Returns its new priority, or nullopt
   // if there is none. A player that has run beside a session is another device, and does not
   // replace it.
-  [[nodiscard]] std::optional<JoinPriority> take_over_session(TimePoint now, PeerIndex peer);
+  [[nodiscard]] std::optional<JoinPriority> take_over_session(TimePoint now, PeerIndex peer,
+                                                              TimePoint player_start_time);
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);
   [[nodiscard]] bool is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const;
@@ -192,7 +75,7 @@ class PlayerSessions {
                                        Demand demand, ByteRate kept_rate);
   void release_direct_stripes(TimePoint now, PeerIndex peer);
   // Admitted players whose channel has closed.
-  [[nodiscard]] std::size_t get_held_count() const;
+  [[nodiscard]] std::size_t get_held_count() const { return held_sessions_.get_lease_count(); }
   // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
   [[nodiscard]] const std::vector<DirectGrant>& get_direct_grants() const { return direct_grants_; }
   [[nodiscard]] std::vector<PeerIndex> list_direct_peers() const;
@@ -204,6 +87,12 @@ class PlayerSessions {
   // True if another edge has admitted the player during this edge's present overload.
   [[nodiscard]] bool is_admitted_in_overload(const EdgeSession& session) const;
   [[nodiscard]] Usage describe_supply(PeerIndex peer, StripeMask direct_mask) const;
+  using SessionPredicate = std::function<bool(const EdgeSession&)>;
+  // Ends the first session of the viewer that satisfies `is_match`, and closes its channel.
+  std::optional<EdgeSession> take_session(TimePoint now, std::uint64_t viewer_id,
+                                          const SessionPredicate& is_match);
+  // Ends the session whose admission another edge has given to the holder of `lease`.
+  void end_predecessor(TimePoint now, const Lease& lease);
   // Lets a successor have what `session` had.
   void release_to_successor(const EdgeSession& session);
 
@@ -211,7 +100,8 @@ class PlayerSessions {
   std::vector<EdgeSession> sessions_;
   std::vector<DirectGrant> direct_grants_;
   std::map<PlayerKey, PeerIndex> attached_peers_;
-  std::map<PlayerKey, EdgeSession> held_sessions_;
+  HeldSessions held_sessions_;
+  DequeueHandler handle_dequeue_;
   std::map<PlayerKey, TimePoint> takeover_times_;  // Of silent players, which may still run.
 };
 

@@ -73,7 +73,7 @@ void StreamLimiter::throttle_session(TimePoint now, PeerIndex peer, TimePoint en
 
 // A denial stops an unmodified player for good. An overused lease only loses this edge.
 void StreamLimiter::enforce_verdict(TimePoint now, PeerIndex peer, StreamVerdict verdict) {
-  if (sessions_.get_session(peer).has_lease()) sessions_.end_session(now, peer);
+  sessions_.apply_event(now, peer, event::End{});
   if (verdict != StreamVerdict::overused_lease)
     context_.server.deny_channel(now, peer, DenialCause::too_many_streams);
 }

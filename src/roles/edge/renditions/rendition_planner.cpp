@@ -85,6 +85,11 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
         free_rate = std::min(free_rate, ledger.get_edge_only_room());
       free_rate = get_direct_entitlement(free_rate, survey_.direct_viewer_count, audience);
     }
+    // The headroom includes what is kept for other edges, which a delayed player cannot wait for.
+    if (session.is_queued() && session.find_queue_entry()->is_delayed) {
+      free_rate =
+          std::min(free_rate, std::max(ledger.get_budget(Demand::join).rate, get_join_room()));
+    }
     if (free_rate < budget) budget = rates[find_rendition(rates, free_rate)];
   }
   const std::size_t index = choose_join_rendition(rates, budget, join_credit_);

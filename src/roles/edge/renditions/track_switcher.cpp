@@ -220,7 +220,7 @@ void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& tr
       context_.ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
   session.track = &track;
   session.switch_time = now;
-  session.is_searching = true;
+  session.is_searching = session.has_switched = true;
   session.start_sequence = {};
   session.refusal_end_time.reset();
   session.limit_time.reset();

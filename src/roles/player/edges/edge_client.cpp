@@ -195,6 +195,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
     if (!status.lease.empty()) lease_.accept_queue_lease(status.lease);
+    if (status.queue_ticket) lease_.accept_queue_ticket(*status.queue_ticket);
     // The status may have waited in the socket of a suspended player.
     edge.next_request_time = edge.refusal_end_time = now -
                                                      std::max(0us, rtt - edge.get_retry_timeout()) +
@@ -534,7 +535,9 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
   update.is_rejoining = lease_.has_ended();
   start_time_ = std::min(start_time_, now);
-  if (!lease_.is_active() && !lease_.has_ended()) {
+  update.queue_ticket = lease_.get_queue_ticket();
+  update.is_first_join = !lease_.is_active() && !lease_.has_ended();
+  if (update.is_first_join) {
     update.running_duration = now - start_time_;
     update.queue_lease = lease_.get_queue_bytes();
   }

@@ -7,6 +7,7 @@
 #include "base/settings.h"
 #include "base/stream/player_output.h"
 #include "transport/channel_client.h"
+#include "wire/messages.h"
 
 namespace fogrelay::player {
 
@@ -29,6 +30,7 @@ class PlayerLease {
   void accept_lease(TimePoint now, const Bytes& bytes) {
     bytes_ = bytes;
     queue_bytes_.clear();
+    queue_ticket_.reset();
     if (std::exchange(state_, LeaseState::active) == LeaseState::active) return;
     admission_time_ = now;
     stream_start_time_ = std::min(stream_start_time_, now);
@@ -37,6 +39,9 @@ class PlayerLease {
   }
   // `bytes` lets a waiting player reconnect after its token has expired.
   void accept_queue_lease(const Bytes& bytes) { queue_bytes_ = bytes; }
+  void accept_queue_ticket(const QueueTicket& ticket) {
+    if (!is_active()) queue_ticket_ = ticket;
+  }
   // Call when another notice has replaced `waiting`, so that report_wait gives it again.
   void forget_reported_wait() { reported_overflow_url_.reset(); }
   // Tells the viewer, once for each join and each new URL, that the player waits for admission.
@@ -89,11 +94,13 @@ class PlayerLease {
   }
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
   [[nodiscard]] const Bytes& get_queue_bytes() const { return queue_bytes_; }
+  [[nodiscard]] const std::optional<QueueTicket>& get_queue_ticket() const { return queue_ticket_; }
 
  private:
   Duration hold_duration_;
   Bytes& bytes_;
   Bytes& queue_bytes_;
+  std::optional<QueueTicket> queue_ticket_;
   PlayerOutput& output_;
   LeaseState state_ = LeaseState::none;
   std::optional<std::string> reported_overflow_url_;  // Unset until the wait is reported.

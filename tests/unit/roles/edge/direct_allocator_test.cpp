@@ -30,7 +30,7 @@ class DirectAllocatorTest : public testing::Test {
   void open_channel(PeerIndex peer) {
     open_viewer_channel(now, context, network, peer);
     ASSERT_TRUE(sessions.attach_session(now, peer, {}));
-    sessions.get_session(peer).state = SessionState::streaming;
+    sessions.apply_event(now, peer, event::AdoptLease{});
   }
 
   void set_feed_stripes(std::uint32_t stripe_count) {

@@ -16,7 +16,7 @@ TEST(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsT
   PlayerSessions sessions{context};
   const PeerIndex peer = 0;
   open_viewer_channel(now, context, network, peer);
-  sessions.get_session(peer).state = SessionState::streaming;
+  sessions.apply_event(now, peer, event::AdoptLease{});
   sessions.get_session(peer).track = context.tracks.find_track({});
   const auto sequence = SequenceNumber::from_parts(1, 5);
   context.queue.add_stripes(peer, {{}, sequence}, 0b11, Delivery::catch_up);

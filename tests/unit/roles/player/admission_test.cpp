@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -63,11 +62,8 @@ TEST(AdmissionTest, AdmitsReturningPlayersInOrderOfArrival) {
   EXPECT_THAT(list_rejoin_order(false), testing::ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
-// journal/bugs/edge-restart-reorders-returning-viewers.md
-TEST(AdmissionTest, OpenBugRestartedEdgeKeepsTheOrderOfReturningPlayers) {
-  const std::vector<std::size_t> indices = list_rejoin_order(true);
-  ASSERT_THAT(indices, testing::UnorderedElementsAre(0, 1, 2, 3, 4, 5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::is_sorted(indices)), "is_sorted");
+TEST(AdmissionTest, RestartedEdgeKeepsTheOrderOfReturningPlayers) {
+  EXPECT_THAT(list_rejoin_order(true), testing::ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 TEST(AdmissionTest, AdmitsWaitingPlayersInOrderOfArrivalAndOffersTheOverflowUrl) {

@@ -141,8 +141,10 @@ TEST(ViewerAccessTest, FirstJoinOfAnotherStreamGetsNoKeyOfTheAdmittedOnesNextMat
                        {SmallCluster::default_track, {TrackId{8}, low_rate, "other"}});
   ModifiedClient client{cluster};
   ASSERT_THAT(client.request_keys({.track_id = SmallCluster::track_id}, 1s), ElementsAre(7));
-  const PlayerUpdate first_join{
-      .needs_start = true, .track_id = SmallCluster::track_id, .stream_name = "other"};
+  const PlayerUpdate first_join{.needs_start = true,
+                                .track_id = SmallCluster::track_id,
+                                .stream_name = "other",
+                                .is_first_join = true};
   client.request_keys(first_join);
   cluster.advance_match("main");
   EXPECT_THAT(client.request_keys(first_join), ElementsAre(8));
