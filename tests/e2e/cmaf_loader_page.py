@@ -3,6 +3,7 @@
 import hashlib
 import json
 import re
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cluster import Cluster
@@ -17,6 +18,26 @@ from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_con
 FRAME_RATE = 25
 
 
+class ExactSource(Source):
+    """Corrects two values of shaka-packager's MPD, which journal/cmaf-loaders.md explains."""
+
+    def append_bytes(self, path, stored, data):
+        if path.endswith(".mpd") and stored.is_complete:
+            times = [
+                times[0][1]
+                for name, times in self.upload_times.copy().items()
+                if name.endswith("/1.m4s")
+            ]
+            start = datetime.fromtimestamp(min(times) - encrypted_source.SEGMENT_DURATION_S, UTC)
+            text = re.sub(
+                '(?<=availabilityStartTime=")[^Z]+',
+                f"{start:%FT%T.%f}"[:-3],
+                stored.content.decode(),
+            )
+            stored.content[:] = text.replace('startNumber="1"', 'startNumber="0"').encode()
+        super().append_bytes(path, stored, data)
+
+
 class Broadcast:
     """The packager and the servers run in `internet`."""
 
@@ -27,7 +48,7 @@ class Broadcast:
         key_style = "hlsjs" if player == "hlsjs" else "shaka"
         encrypted_source.install_packages()
         with internet.enter():
-            self.source = Source(internet.pool)
+            self.source = ExactSource(internet.pool)
             self.source.start_shaka_packager(scheme, rates_kbps, key_style)
         manifest = "index.m3u8" if "hls" in player else "live.mpd"
         options = ["--input", f"{self.source.url}/hls/{manifest}", "--host", SERVER_IPV4]

@@ -126,7 +126,7 @@ def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
         assert viewer.get_statistics()["abortedCount"] == 1
 
         script = """const options = {clusterUrl: "a", getToken() {}, ...arguments[0]};
-            try { new window.gateway.constructor(options) } catch (error) { return error.message }"""
+            try { new window.gateway.constructor(options) } catch ({message}) { return message }"""
         assert "cdnUrl must be an absolute" in viewer.execute_script(script, {"cdnUrl": "/live"})
         options = {"cdnUrl": cdn.url, "cdnTimeoutMs": 1}
         assert "cdnTimeoutMs must be a number" in viewer.execute_script(script, options)
