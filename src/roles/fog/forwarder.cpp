@@ -37,7 +37,8 @@ void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) 
       });
   chunk_interval_ =
       load > 0 ? from_seconds(chunk_seconds / load) : tracks_.get_primary().chunk_interval;
-  const double spare_rate = std::max(0.0, network_.get_rate() - slot_rate * load);
+  spare_upload_.set_planned_rate(now, slot_rate * load);
+  const double spare_rate = spare_upload_.get_rate(network_.get_rate());
   const double burst_seconds = std::max(spare_burst_seconds, 2 * to_seconds(chunk_interval_));
   spare_bucket_.set_limits(now, spare_rate, spare_rate * burst_seconds);
 }
@@ -66,7 +67,11 @@ void Forwarder::add_stripe(TimePoint now, const Stripe& stripe) {
     return subscriber.is_served() && subscriber.track_id == track_id &&
            subscriber.receives_stripe(stripe.header.stripe_index);
   };
-  const std::size_t size = std::ranges::count_if(subscribers, is_receiver) * stripe.data.size();
+  const std::size_t receiver_count = std::ranges::count_if(subscribers, is_receiver);
+  const std::size_t size = receiver_count * stripe.data.size();
+  spare_upload_.add_load(receiver_count * get_stripe_wire_size(settings_, sequence,
+                                                               stripe.data.size(),
+                                                               ipv4_udp_overhead));
   // Edges may have replaced a late stripe, so a full node sends it only on request.
   if (stored->header.is_repair &&
       !spare_bucket_.try_consume_tokens(now, static_cast<double>(size))) {
@@ -199,9 +204,13 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   const bool is_over_budget = backlog > get_max_backlog(settings_);
   has_exceeded_budget_ |= is_over_budget;
   StripeHeader header = stripe.header;
+  // A stream below its planning rate drains the backlog of a keyframe or a peak by itself.
+  const Duration max_offer_delay =
+      std::max(2 * chunk_interval_,
+               spare_upload_.is_below_plan() ? get_stream_backlog_limit(settings_) : 0us);
   // Half of the bucket remains for the requests that are on their way.
   header.has_spare_capacity =
-      queue_delay_ < 2 * chunk_interval_ &&
+      queue_delay_ < max_offer_delay &&
       spare_bucket_.get_token_count(now) >
           std::max(spare_bucket_.get_depth() / 2, static_cast<double>(2 * stripe.data.size()));
   const SequenceNumber next_sequence = header.sequence.get_next();

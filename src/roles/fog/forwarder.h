@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "roles/fog/spare_upload.h"
 #include "roles/fog/subscriber_table.h"
 #include "transport/paced_network.h"
 
@@ -77,7 +78,8 @@ class Forwarder {
   std::size_t queued_size_ = 0;
   std::size_t stripe_size_ = 0;                  // Of the latest stripe.
   std::vector<Retransmission> retransmissions_;  // A heap, with the oldest chunk first.
-  TokenBucket spare_bucket_{0, 0};               // The upload that subscriptions leave unused.
+  TokenBucket spare_bucket_{0, 0};               // Fills at the rate of spare_upload_.
+  SpareUpload spare_upload_;
   bool has_exceeded_budget_ = false;
   double drain_share_ = 0;
   Duration chunk_interval_{};  // The mean, weighted by load.

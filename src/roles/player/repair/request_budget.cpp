@@ -13,7 +13,7 @@ constexpr double max_backoff_ratio = 0.1;  // Of the playout deadline.
 
 void RequestBudget::start_tick(TimePoint now) {
   is_batch_open_ = now >= next_batch_time_;
-  const Duration interval = settings_.repair_interval;
+  const Duration interval = get_interval();
   const TimePoint backoff_time = now + (max_token_count + min_backoff_debt) * interval;
   if (!is_batch_open_ || full_time_ <= backoff_time) return;
   const double debt_ratio =
@@ -23,13 +23,13 @@ void RequestBudget::start_tick(TimePoint now) {
 }
 
 void RequestBudget::record_request(TimePoint now) {
-  const Duration interval = settings_.repair_interval;
+  const Duration interval = get_interval();
   full_time_ =
       std::min(std::max(full_time_, now) + interval, now + (max_token_count + max_debt) * interval);
 }
 
 bool RequestBudget::has_token(TimePoint now) const {
-  return full_time_ <= now + (max_token_count - 1) * settings_.repair_interval;
+  return full_time_ <= now + (max_token_count - 1) * get_interval();
 }
 
 }  // namespace fogrelay::player

@@ -37,6 +37,10 @@ class RequestBudget {
   }
 
  private:
+  [[nodiscard]] Duration get_interval() const {
+    return settings_.low_delay ? 0us : settings_.repair_interval;
+  }
+
   const Settings& settings_;
   TimePoint full_time_ = infinite_past;  // When all spent tokens will have been refilled.
   TimePoint next_batch_time_ = infinite_past;
