@@ -304,6 +304,7 @@ void run_edge(EdgeFile file) {
   persist_stream_index(file.config, file.host.state_directory);
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
+  file.config.get_input_delay = [&host] { return host.get_loop().get_backlog_duration(); };
   edge = edge::create_edge(file.config, host.accept_browsers(), posix::get_monotonic_time());
   host.get_loop().set_input_decoder(*edge);
   admin::AdminTarget target =

@@ -42,7 +42,9 @@ struct EdgeConfig : ServerConfig {
   std::function<void(const std::vector<std::string>& names)> save_stream_names;  // Optional.
   StreamIndex index;                                         // Of the previous process.
   std::function<void(const StreamIndex& index)> save_index;  // Optional.
-  DatagramDeferrer defer_datagram;                           // Optional; see ChannelServer.
+  // At most how long the datagram that is being handled has waited in the driver's input queue.
+  std::function<Duration()> get_input_delay = [] { return Duration{}; };
+  DatagramDeferrer defer_datagram;  // Optional; see ChannelServer.
 };
 
 struct TrackAudience {

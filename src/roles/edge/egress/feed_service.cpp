@@ -9,6 +9,7 @@
 namespace fogrelay::edge {
 namespace {
 
+constexpr Duration max_sampled_input_delay = 5ms;
 constexpr double max_drain_utilization = 0.8;
 constexpr std::ptrdiff_t prefetch_distance = 8;  // In feeds.
 
@@ -96,9 +97,12 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
 
 FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, bool has_room) const {
   const bool is_unavailable = context_.is_unavailable || !has_room;
+  // The node would take the wait for a queue on its uplink, and shed its players onto the edges.
+  const bool has_waited = now < context_.stale_input_end_time ||
+                          context_.config.get_input_delay() > max_sampled_input_delay;
   FeedStatus status{.echoed_send_time = update.send_time,
                     .is_unavailable = is_unavailable,
-                    .edge_time = now < context_.stale_input_end_time ? 0us : now.time_since_epoch(),
+                    .edge_time = has_waited ? 0us : now.time_since_epoch(),
                     .referral_site_id = is_unavailable ? context_.referral_site_id : std::nullopt,
                     .track_id = update.track_id,
                     .may_have_starved_players = context_.may_have_starved_players};

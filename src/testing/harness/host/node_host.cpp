@@ -307,6 +307,7 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation,
     case Role::edge: {
       edge::EdgeConfig config = create_edge_config(plan, incarnation);
       server_->persist_index(config);
+      config.get_input_delay = [this] { return input_delay_; };
       return edge::create_edge(share_config(std::move(config)), network, now);
     }
     case Role::scheduler: {
