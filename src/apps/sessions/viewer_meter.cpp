@@ -16,7 +16,8 @@ constexpr std::size_t max_player_count = 1'000'000;
 ClientKind get_client_kind(const edge::PlayerSample& sample) {
   if (is_rehearsal_viewer(sample.viewer_id)) return ClientKind::rehearsal;
   if (sample.transport == Transport::tcp) return ClientKind::tcp;
-  return sample.transport == Transport::webrtc ? ClientKind::browser : ClientKind::native;
+  return Address{.transport = sample.transport}.is_browser() ? ClientKind::browser
+                                                             : ClientKind::native;
 }
 
 }  // namespace
