@@ -20,7 +20,7 @@ file(GLOB web_sources CONFIGURE_DEPENDS node/* watch/* player/* package/*.* pack
      package/src/cmaf/*)
 set(hls_directory ${npm_directory}/node_modules/hls.js)
 
-set(site_names index.html watch.js watch.css worker.js hls.js cmaf_page.js)
+set(site_names index.html watch.js watch.css worker.js legacy.js hls.js cmaf_page.js)
 list(TRANSFORM site_names PREPEND ${site_directory}/ OUTPUT_VARIABLE site_paths)
 add_custom_command(
   OUTPUT ${site_paths}
@@ -28,6 +28,7 @@ add_custom_command(
           --alias:hls.js=./hls.js --external:./hls.js --external:./cmaf_page.js watch/index.html
           watch/watch.js watch/watch.css watch/cmaf_page.js ${hls_directory}/dist/hls.mjs
   COMMAND ${bundle_worker} --minify --outdir=${site_directory}
+  COMMAND ${bundle} --target=chrome53 --format=iife --outdir=${site_directory} watch/legacy.js
   DEPENDS ${web_sources} ${hls_directory}/dist/hls.min.js
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
   VERBATIM)

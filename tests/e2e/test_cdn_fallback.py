@@ -5,10 +5,10 @@ import json
 import pytest
 import test_web_recovery
 from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
-from media_streams import start_http_player
-from processes import wait_until
+from media_streams import FFMPEG, start_http_player
+from processes import run_command, wait_until
 from test_packager import LADDER, list_variants, send_viewers_to_cache
-from test_player_page import wait_for_frames
+from test_player_page import wait_for_frames, wait_for_text
 from test_web_controls import call_player, only_chromium, wait_for_state
 from test_web_page import wait_for_width
 from web_viewer import send_control
@@ -98,6 +98,22 @@ def test_page_that_cannot_start_says_why_and_plays_from_the_cdn(site, browser, m
     if not module_bytes:
         module_path.write_bytes(original_bytes)
         wait_for_state(browser, "playing")
+
+
+@only_chromium
+def test_engine_without_modules_says_why_and_plays_the_cdn_natively(site, browser):
+    page_path = site.directory / "index.html"  # Such an engine runs only the other script.
+    page_path.write_text(page_path.read_text().replace("nomodule", "").replace('"module"', '"x"'))
+    site.open_page(browser)
+    wait_for_text(browser, "message", "too old for the player")
+    configure_cdns(site, "failing.m3u8?{stream}", "mp4.m3u8?{stream}")
+    # Chromium's own HLS player rejects the site's MPEG-TS segments.
+    options = "-c copy -bsf:a aac_adtstoasc -hls_segment_type fmp4 -hls_list_size 0".split()
+    run_command(*FFMPEG, "-i", site.directory / "256-.m3u8", *options, site.directory / "mp4.m3u8")
+    site.failing_names.add("failing.m3u8")
+    site.open_page(browser, "?stream=main")
+    wait_for_width(browser, 256)
+    wait_for_text(browser, "message", "a few seconds behind")
 
 
 @only_chromium

@@ -54,7 +54,11 @@ def test_data_channels_are_charged_their_size_and_break_no_cap(tmp_path):
             tmp_path,
             f"""duration_s = 14
             edges = {{ site_count = 1, total_mbps = 500 }}
-            players = [{{ client = "{client}", count = 130, join_start_s = 2, join_duration_s = 2 }}]""",
+            [[players]]
+            client = "{client}"
+            count = 130
+            join_start_s = 2
+            join_duration_s = 2""",
         )
         for client in ("browser", "data-channel")
     }

@@ -1,4 +1,5 @@
 // Plays the public CDN playlist of the cluster description while the WebAssembly module does not run.
+import { listPlaylistUrls } from "./cdn_playlists.js";
 import { createStandbyState } from "./player_state.js";
 
 /** @import {PlayerState} from "../index.js" */
@@ -13,20 +14,6 @@ import { createStandbyState } from "./player_state.js";
  */
 
 const UPDATE_INTERVAL_MS = 250;
-const PLACEHOLDER = "{stream}";
-
-/**
- * Follows the rules of create_cdn_fallback in src/media/playback/cdn_fallback.h.
- * @param {string} description The text of cluster.json.
- * @param {string} streamName
- */
-export function listPlaylistUrls(description, streamName) {
-  /** @type {Record<string, string | undefined>} */
-  const settings = JSON.parse(description).settings;
-  return [settings.cdn_playlist_url ?? "", settings.backup_cdn_playlist_url ?? ""]
-    .filter((url) => /^https?:\/\//.test(url) && (!streamName || url.includes(PLACEHOLDER)))
-    .map((url) => url.replace(streamName ? PLACEHOLDER : /\{stream\}\/?/, encodeURIComponent(streamName)));
-}
 
 export class CdnStandby {
   #media;

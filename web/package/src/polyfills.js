@@ -3,6 +3,7 @@
 import "core-js/modules/es.array.at.js";
 import "core-js/modules/es.array.find-last.js";
 import "core-js/modules/es.array.find-last-index.js";
+import "core-js/modules/es.array.flat-map.js"; // For the sets with Chromium 68.
 import "core-js/modules/es.global-this.js";
 import "core-js/modules/es.object.from-entries.js";
 import "core-js/modules/es.string.match-all.js";
