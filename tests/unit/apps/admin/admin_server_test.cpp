@@ -24,6 +24,10 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 struct FakeEdge final : edge::Edge {
+  DecodeResult decode_datagram(ByteView /*datagram*/, Bytes& /*output*/) const override {
+    return DecodeResult::not_decoded;
+  }
+  void handle_decoded(TimePoint /*now*/, std::span<const DecodedDatagram> /*datagrams*/) override {}
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/, ByteView /*data*/) override {}
   void handle_timeout(TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_next_timeout() const override { return infinite_future; }
