@@ -47,6 +47,7 @@ const DemandLimits& get_limits(Demand demand) {
 
 std::optional<BudgetReason> find_refusal_reason(Demand demand, const EdgeConditions& conditions) {
   if (demand >= Demand::restore && !conditions.is_available) return BudgetReason::unavailable;
+  if (demand >= Demand::raise && conditions.lacks_cpu_time) return BudgetReason::cpu_time;
   if (get_limits(demand).scope != Scope::entitled) return std::nullopt;
   if (!conditions.is_warm) return BudgetReason::warming_up;
   if (conditions.are_joins_frozen && demand != Demand::restart) return BudgetReason::frozen;

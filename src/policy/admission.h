@@ -32,6 +32,7 @@ struct EdgeConditions {
   // The edge is overloaded or has withdrawn stripes, or all edges together lack the capacity for
   // their admitted players.
   bool has_shortage = false;
+  bool lacks_cpu_time = false;  // It refuses repairs for that reason, whatever egress it has left.
 };
 
 struct LoadSnapshot {
@@ -53,7 +54,8 @@ enum class BudgetReason : std::uint8_t {
   unavailable,
   warming_up,
   frozen,
-  shortage
+  shortage,
+  cpu_time
 };
 
 struct Budget {

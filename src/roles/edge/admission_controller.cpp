@@ -126,7 +126,8 @@ void AdmissionController::update_balance(TimePoint now, const SkipCounts& own_co
   const ByteRate free_rate =
       clamp_to_positive(ledger.get_admission_capacity() - ledger.get_claimed_rate()) +
       clamp_to_positive(renditions.get_join_room());
-  const bool has_spare_rate = !is_overloaded && !context_.is_unavailable && is_warm(now);
+  const bool has_spare_rate = !is_overloaded && !context_.is_unavailable && is_warm(now) &&
+                              !context_.queue.get_cpu_shortage().is_active(now);
   balance_ = {.shortfall_rate = (get_largest_stream_rate() * player_count).to_bitrate(),
               .spare_rate = has_spare_rate
                                 ? std::min(free_rate, overload_.get_idle_rate()).to_bitrate()
@@ -152,7 +153,8 @@ void AdmissionController::update_conditions(TimePoint now) {
                          .is_available = !context_.is_unavailable,
                          .is_warm = is_warm(now),
                          .are_joins_frozen = are_joins_frozen_,
-                         .has_shortage = has_shortage});
+                         .has_shortage = has_shortage,
+                         .lacks_cpu_time = context_.queue.get_cpu_shortage().is_active(now)});
 }
 
 ByteRate AdmissionController::get_largest_stream_rate() const {

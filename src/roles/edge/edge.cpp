@@ -68,16 +68,22 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   // A request costs more in cache misses than in instructions, so those of a batch overlap.
   void handle_decoded(TimePoint now, std::span<const DecodedDatagram> datagrams) override {
     advance_time(now);
-    for (const DecodedDatagram& datagram : datagrams) {
-      const PeerIndex peer = PacketOpener::read_message(datagram.bytes).peer;
+    constexpr std::size_t prefetch_distance = 3;
+    const auto prefetch_sender = [&](std::size_t index) {
+      if (index >= datagrams.size()) return;
+      const PeerIndex peer = PacketOpener::read_message(datagrams[index].bytes).peer;
       context_.server.prefetch_channel(peer);
       context_.queue.prefetch_peer(peer);
       players_.prefetch_session(peer);
-    }
+    };
+    for (std::size_t index = 0; index < prefetch_distance; ++index) prefetch_sender(index);
     context_.batch_backlog = context_.get_excess_backlog();
     context_.server.set_reply_sink(&replies_);
-    for (const auto& [source, bytes] : datagrams)
+    for (std::size_t index = 0; index < datagrams.size(); ++index) {
+      prefetch_sender(index + prefetch_distance);
+      const auto& [source, bytes] = datagrams[index];
       context_.server.handle_opened(now, source, PacketOpener::read_message(bytes));
+    }
     context_.server.set_reply_sink(nullptr);
     context_.batch_backlog.reset();
     replies_.flush_replies();

@@ -36,7 +36,11 @@ TEST(AdmissionPolicyTest, GivesEachClassItsBudgetAndAReason) {
   const auto restart_edge = [](LoadSnapshot& edge) { edge.conditions.is_warm = false; };
   const auto freeze_joins = [](LoadSnapshot& edge) { edge.conditions.are_joins_frozen = true; };
   const auto add_shortage = [](LoadSnapshot& edge) { edge.conditions.has_shortage = true; };
+  const auto exhaust_cpu = [](LoadSnapshot& edge) { edge.conditions.lacks_cpu_time = true; };
   const std::vector<BudgetCase> cases{
+      {"a lack of CPU time stops joins", join, exhaust_cpu, 0, cpu_time},
+      {"and raises", raise, exhaust_cpu, 0, cpu_time},
+      {"but no needed grant", ordinary_grant, exhaust_cpu, 590},
       {"a join leaves the reserve and the margin", join, keep_snapshot, 80},
       {"an optional grant does too", optional_grant, keep_snapshot, 80},
       {"draining takes the reserve", drain, keep_snapshot, 580},

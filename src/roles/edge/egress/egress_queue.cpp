@@ -16,8 +16,7 @@ constexpr Duration max_time_slice = 6ms;
 constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
 constexpr std::uint32_t max_held_stripe_count = 7;  // Of one chunk. More fill a send call.
 constexpr std::size_t prefetch_distance = 6;        // In destinations.
-constexpr PeerIndex direct_prefetch_distance =
-    60;  // A multiple of every count of coalesced chunks.
+constexpr PeerIndex direct_prefetch_distance = 60;  // In peer indices.
 
 }  // namespace
 
@@ -323,7 +322,8 @@ bool EgressQueue::send_feed_job(FeedJob& job, bool is_stale) {
 
 // With a count of n, each chunk's pass serves another nth of the small grants, so the rate is even.
 bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
-  auto& [key, job] = *queue.find_direct_job();
+  const DirectKey key = queue.find_direct_job()->first;
+  DirectJob& job = queue.find_direct_job()->second;
   std::vector<std::pair<DirectJob*, StoredChunk*>> due_jobs;
   for (auto& [other_key, other] : queue.direct_jobs) {
     if (other.is_held || &other == &job)
@@ -331,14 +331,15 @@ bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
   }
   const std::uint32_t chunk_count =
       job.hold_time || key.is_paced ? 1 : coalescing_.get_chunk_count();
+  const auto is_due = [&job, chunk_count, chunk_index = key.sequence.get_index()](PeerIndex peer) {
+    const StripeMask mask = job.get_mask(peer);
+    return mask != 0 &&
+           ((peer + chunk_index) % chunk_count == 0 || count_stripes(mask) > max_held_stripe_count);
+  };
   for (PeerIndex& peer = job.next_peer; peer < job.masks.size(); ++peer) {
-    const StripeMask mask = job.masks[peer];
-    if (mask == 0 || ((peer + key.sequence.get_index()) % chunk_count != 0 &&
-                      count_stripes(mask) <= max_held_stripe_count)) {
-      continue;
-    }
-    if (job.get_mask(peer + direct_prefetch_distance) != 0)
+    if (is_due(peer + direct_prefetch_distance))
       prefetch_destination(peer + direct_prefetch_distance);
+    if (!is_due(peer)) continue;
     if (!start_destination()) return false;
     for (const auto& [due_job, chunk] : due_jobs) {
       if (!send_direct_run(queue, *due_job, chunk, peer)) return false;

@@ -528,7 +528,7 @@ void PlayerService::collect_metrics(MetricSink& sink) const {
                   ledger.get_starved_count());
   sink.add_count("edge_join_limit",
                  "What limits joins: 0 capacity, 1 backlog, 2 unavailable, 3 warming up, 4 frozen, "
-                 "5 admitted players lack bandwidth.",
+                 "5 admitted players lack bandwidth, 6 CPU time.",
                  static_cast<int>(context_.ledger.get_budget(Demand::join).reason));
   sink.add_count("edge_admissions_total", "Leases issued to new players.", admitted_count_);
   sink.add_count("edge_refusals_total", "Refusals of stripes that no other edge could supply.",
