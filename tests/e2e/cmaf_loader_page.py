@@ -28,6 +28,8 @@ class ExactSource(Source):
                 for name, times in self.upload_times.copy().items()
                 if name.endswith("/1.m4s")
             ]
+            if not times:
+                return
             start = datetime.fromtimestamp(min(times) - encrypted_source.SEGMENT_DURATION_S, UTC)
             text = re.sub(
                 '(?<=availabilityStartTime=")[^Z]+',
@@ -118,8 +120,8 @@ class LoaderViewer(WebViewer):
         return self.execute_script(script)
 
     def play_video(self, duration_s):
-        script = """const video = document.querySelector("video");
-            return [video.getVideoPlaybackQuality().totalVideoFrames, window.record?.errors ?? []]"""
+        script = """const quality = document.querySelector("video").getVideoPlaybackQuality();
+            return [quality.totalVideoFrames, window.record?.errors ?? []]"""
         end_count = self.execute_script(script)[0] + FRAME_RATE * duration_s
         _, errors = wait_for_value(
             lambda: self.execute_script(script),
