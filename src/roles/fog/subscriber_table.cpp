@@ -284,9 +284,11 @@ void SubscriberTable::remove_subscriber(TimePoint now, Subscriber& subscriber) {
 
 void SubscriberTable::remove_replaced_subscriber(TimePoint now, const Subscriber& successor) {
   if (successor.holder_id == 0) return;
+  // A repeated request can give one player the same stripe twice, and it relies on both.
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.state != SubscriberState::unused &&
         subscriber.holder_id == successor.holder_id &&
+        subscriber.renewal_time < successor.admission_time &&
         subscriber.stripe_index == successor.stripe_index) {
       remove_subscriber(now, subscriber);
     }
