@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from namespaces import can_create_namespaces
-from open_bugs import OpenBugError
 from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 
 sys.path.append(str(REPOSITORY / "benchmarks"))
@@ -79,11 +78,9 @@ def test_each_case_of_make_bench_yields_the_figures_of_its_headlines(tmp_path, n
     "FOGRELAY_TEST_FULL_SITE" not in os.environ,
     reason="needs root and 24 idle cores; set FOGRELAY_TEST_FULL_SITE=1",
 )
-@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-on-half-its-cpu-time.md")
 def test_edge_with_half_its_cpu_time_delivers_40_percent(tmp_path):
     report = run_benchmark_script(tmp_path, "site_half_cpu_sender_only")
-    if (delivered_fraction := report["site_without_repairs_half_cpu_delivered_fraction"]) < 0.4:
-        raise OpenBugError(f"delivered_fraction is {delivered_fraction}")
+    assert report["site_without_repairs_half_cpu_delivered_fraction"] >= 0.4
 
 
 def has_process(namespace):

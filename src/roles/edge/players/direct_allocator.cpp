@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration refusal_duration = 800ms;
 constexpr Duration optional_refusal_duration = 4s;
+// A renewal interval, so that refused players cost an edge that lacks CPU time no further requests.
+constexpr Duration cpu_refusal_duration = 2s;
+// Revoking takes CPU time too, so the capacity that is measured meanwhile is too low.
+constexpr Duration cpu_capacity_hold_duration = 3s;
 constexpr Duration move_duration = 3s;
 constexpr Duration sample_window = 1100ms;
 // Per call of shed_load, which must not stall an edge that lacks CPU time. Further players learn of
@@ -59,7 +63,7 @@ void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, Demand demand
   EdgeSession& session = sessions_.get_session(peer);
   const Duration duration =
       std::max(demand == Demand::optional_grant ? optional_refusal_duration : refusal_duration,
-               context_.queue.get_cpu_shortage().get_retry_duration());
+               context_.queue.lacks_cpu_time() ? cpu_refusal_duration : 0us);
   session.refusal_end_time = now + context_.random.add_jitter(duration);
   // The home edge hears when the player has all its stripes again, so it reports the shortfall.
   const bool is_urgent = demand == Demand::urgent_grant && session.is_streaming();
@@ -106,7 +110,8 @@ ByteRate DirectAllocator::get_revocable_rate(TimePoint now,
   // The backlog above rests on an estimate, and this delay does not.
   if (!has_late_stripe) return {};
   // A falling estimate undershoots for a moment.
-  const ByteRate capacity = std::max(ledger.get_capacity(), previous_capacity_) /
+  const ByteRate capacity = std::max({ledger.get_capacity(), previous_capacity_,
+                                      now < cpu_capacity_end_time_ ? cpu_capacity_ : ByteRate{}}) /
                             context_.tracks.get_largest_track().meter.get_recent_cost_ratio();
   return load > capacity ? load - capacity * (1 - shed_fraction) : ByteRate{};
 }
@@ -139,6 +144,10 @@ void DirectAllocator::shed_load(TimePoint now) {
   std::ranges::stable_sort(peers, std::greater{},
                            [&](PeerIndex peer) { return direct_rates[peer]; });
   ByteRate revocable_rate = get_revocable_rate(now, peers);
+  if (revocable_rate > ByteRate{} && context_.queue.lacks_cpu_time()) {
+    if (now >= cpu_capacity_end_time_) cpu_capacity_ = context_.ledger.get_capacity();
+    cpu_capacity_end_time_ = now + cpu_capacity_hold_duration;
+  }
   std::size_t move_count = 0;
   std::size_t revocation_count = 0;
   for (const PeerIndex peer : peers) {

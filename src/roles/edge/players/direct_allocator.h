@@ -41,6 +41,8 @@ class DirectAllocator {
   PlayerSessions& sessions_;
   std::uint64_t refusal_count_ = 0;
   std::deque<EgressSample> samples_;
+  ByteRate cpu_capacity_;  // At the first revocation for lack of CPU time.
+  TimePoint cpu_capacity_end_time_ = infinite_past;
   ByteRate previous_capacity_;
   ByteRate steady_feed_rate_;  // Leaves out the brief second feeds after a stall.
 };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "edge_fixture.h"
+#include "roles/edge/players/direct_allocator.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -180,6 +181,21 @@ TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
   run_edge(2s);
   EXPECT_FALSE(shortage.is_active(now));
   EXPECT_EQ(shortage.get_retry_duration(), 0us);
+}
+
+TEST_F(EgressQueueTest, RefusesAGrantForARenewalIntervalWhileCpuTimeIsShort) {
+  PlayerSessions sessions{context};
+  DirectAllocator allocator{context, sessions};
+  ASSERT_TRUE(sessions.attach_session(now, 0, {}));
+  sessions.apply_event(now, 0, event::AdoptLease{});
+  const auto request_stripe = [&] {
+    allocator.request_stripes(now, 0, 1, Demand::urgent_grant);
+    return sessions.make_status(now, 0).retry_after;
+  };
+  EXPECT_LT(request_stripe(), 1200ms);
+  network.call_duration = 9 * chunk_interval / player_count;
+  run_edge(3s);
+  EXPECT_GT(request_stripe(), 1400ms);
 }
 
 TEST_F(EgressQueueTest, SendsAFogNodesQueuedStripesInOneCallWhileCpuTimeIsTheLimit) {
