@@ -176,7 +176,7 @@ Json run_scheduler_benchmark(const Options& options) {
   TestCluster cluster(options);
   cluster.start_edge(Bitrate::from_mbps(100), 1);  // No client uses it.
   const pid_t pid = [&] {
-    const ServerCores cores(1);
+    const ServerCores cores(options.server_thread_count);
     return cluster.start_scheduler();
   }();
   Progress progress;
@@ -222,6 +222,8 @@ Json run_scheduler_benchmark(const Options& options) {
           {"join_p99_ms", joins.get_delay_ms(990)},
           {"join_cost_us", (usage.core_count - idle_usage.core_count) / completed_rate * 1e6},
           {"cores_without_joins", idle_usage.core_count},
+          {"role_thread_cores_without_joins", idle_usage.main_thread_core_count},
+          {"role_thread_cores", usage.main_thread_core_count},
           {"cores", usage.core_count},
           {"resident_mib", usage.peak_resident_mib},
           {"answered_heartbeat_fraction", static_cast<double>(heartbeats.delays_us.get_count()) /

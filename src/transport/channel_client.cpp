@@ -258,8 +258,10 @@ void ChannelClient::select_credential(std::uint8_t serial, CredentialKind kind) 
 void ChannelClient::transmit_message(ByteView message) {
   ByteView packet;
   if (state_ == State::established) {
-    packet =
-        send_sealed(make_prefix(PacketType::sealed, read_identifier(connect_prefix_)), message);
+    const bool has_priority =
+        identity_->role == PeerRole::fog && server_kind_ == ServerKind::scheduler;
+    const PacketType type = has_priority ? PacketType::priority_sealed : PacketType::sealed;
+    packet = send_sealed(make_prefix(type, read_identifier(connect_prefix_)), message);
   } else {
     for (const Bytes& plaintext : split_credential(credential_, message)) {
       packet = send_sealed(connect_prefix_, plaintext);

@@ -55,6 +55,7 @@ void ChannelServer::handle_datagram(TimePoint now, const Address& source, ByteVi
     case PacketType::connect:
       return handle_sealed(now, source, datagram, connect_header_size);
     case PacketType::sealed:
+    case PacketType::priority_sealed:
     case PacketType::path_response:
       return handle_sealed(now, source, datagram, sealed_header_size);
     case PacketType::version_1_hello:
@@ -239,7 +240,8 @@ void ChannelServer::handle_plaintext(TimePoint now, PeerIndex peer, const Addres
   if (!channel.replay_window.accept_counter(packet.counter)) return;
   if (type == PacketType::connect) {
     handle_fragment(now, peer, packet.plaintext);
-  } else if (type == PacketType::sealed) {
+  } else if (type == PacketType::sealed ||
+             (type == PacketType::priority_sealed && channel.peer.role == PeerRole::fog)) {
     deliver_message(now, peer, packet.plaintext);
   }
 }

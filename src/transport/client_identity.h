@@ -8,7 +8,8 @@
 namespace fogrelay::inline transport {
 
 // What a server proves: that it has the cluster secret, or the signing seed.
-enum class ServerKind : std::uint8_t { site, origin };
+// A scheduler proves the same as any server of a site.
+enum class ServerKind : std::uint8_t { site, scheduler, origin };
 
 // Channels have const access, and change the mutable members.
 struct ClientIdentity {

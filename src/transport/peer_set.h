@@ -30,7 +30,8 @@ class PeerSet : public ServerSet<Server> {
   // Like find_server, but the packets of the server's own clients do not pay for a search.
   [[nodiscard]] Server* find_sender(const Address& source, ByteView datagram) {
     for (const PacketType type :
-         {PacketType::sealed, PacketType::hello, PacketType::connect, PacketType::path_response}) {
+         {PacketType::sealed, PacketType::priority_sealed, PacketType::hello, PacketType::connect,
+          PacketType::path_response}) {
       if (has_packet_type(datagram, type)) return nullptr;
     }
     return this->find_server(source);

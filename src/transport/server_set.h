@@ -107,7 +107,8 @@ class ServerSet : std::vector<Server> {
 
  protected:
   [[nodiscard]] Connection make_connection(const Address& address) const {
-    return {identity_, network_, address};
+    return {identity_, network_, address,
+            service_ == SiteService::scheduler ? ServerKind::scheduler : ServerKind::site};
   }
 
  private:

@@ -7,8 +7,8 @@ from pathlib import Path
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
-CONNECT, SEALED, SEALED_REPLY = 0x53, 0x54, 0x5A
-HEADER_SIZES = {CONNECT: 98, SEALED: 17, SEALED_REPLY: 10}
+CONNECT, SEALED, SEALED_REPLY, PRIORITY_SEALED = 0x53, 0x54, 0x5A, 0x66
+HEADER_SIZES = {CONNECT: 98, SEALED: 17, SEALED_REPLY: 10, PRIORITY_SEALED: 17}
 FRAGMENT_HEADER_SIZE = 5
 MAX_FRAGMENT_SIZE = 1024
 

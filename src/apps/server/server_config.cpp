@@ -85,12 +85,17 @@ Address get_listen_address(const config_file::ConfigTable& table, const Address&
   return ports.empty() ? address : posix::get_wildcard_address(*ports.begin());
 }
 
+// Those that the node's own thread leaves.
+std::int64_t count_spare_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return CPU_COUNT(&cores) - 1;
+}
+
 // By default, the sending threads and the node's own thread leave no core shared.
 std::size_t read_send_thread_count(const config_file::ConfigTable& table,
                                    std::int64_t useful_count) {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  const std::int64_t default_count = std::min<std::int64_t>(useful_count, CPU_COUNT(&cores) - 1);
+  const std::int64_t default_count = std::min(useful_count, count_spare_cores());
   return static_cast<std::size_t>(table.find_integer("send_thread_count", 0, 256)
                                       .value_or(default_count < 2 ? 0 : default_count));
 }
@@ -285,6 +290,10 @@ SchedulerFile read_scheduler_config(const config_file::ConfigTable& table,
 
   file.host =
       read_host_options(table, get_listen_address(table, site.scheduler, site.scheduler_hosts));
+  file.host.loop_options.send_thread_count =
+      static_cast<std::size_t>(table.find_integer("send_thread_count", 0, 256)
+                                   .value_or(std::min<std::int64_t>(1, count_spare_cores())));
+  file.host.loop_options.is_client_packet = is_client_packet;
   file.host.loop_options.get_backlog_tolerance = get_backlog_tolerance;
   file.host.loop_options.alternate_port =
       static_cast<std::uint16_t>(table.find_integer("alternate_port", 0, 65'535).value_or(0));

@@ -41,6 +41,9 @@ class InputShard::Recorder final : public Node, public Network {
   void send(const Address& destination, ByteView header, ByteView payload) override {
     add_datagram(Action::send, destination, header, payload);
   }
+  void send_from_alternate_port(const Address& destination, ByteView datagram) override {
+    add_datagram(Action::send_alternate, destination, datagram, {});
+  }
   void handle_timeout(TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_next_timeout() const override { return infinite_future; }
   void shut_down(TimePoint /*now*/) override {}
@@ -183,6 +186,8 @@ std::size_t InputShard::deliver_input(TimePoint now, const Consumer& consumer) {
     } else if (record.action == Action::receive) {
       flush_decoded();
       consumer.handle_datagram(record.address, datagram);
+    } else if (record.action == Action::send_alternate) {
+      consumer.network.send_from_alternate_port(record.address, datagram);
     } else if (!std::exchange(is_reservation_refused_, false)) {
       consumer.network.send(record.address, datagram, {});
     }

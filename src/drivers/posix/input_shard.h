@@ -56,7 +56,7 @@ class InputShard {
   [[nodiscard]] std::uint64_t get_shed_count() const;
 
  private:
-  enum class Action : std::uint8_t { receive, receive_decoded, send, reserve };
+  enum class Action : std::uint8_t { receive, receive_decoded, send, send_alternate, reserve };
   struct Record {
     Action action{};
     TrafficClass traffic_class{};

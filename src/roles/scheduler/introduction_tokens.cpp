@@ -5,6 +5,8 @@
 namespace fogrelay::scheduler {
 namespace {
 
+// A fog node sends three punches, 100 ms apart. A browser repeats its token with each ICE check.
+constexpr Duration punch_duration = 200ms;
 // A token has the player (4), the node id (8), the issue time in milliseconds (4) and a MAC (8).
 constexpr std::size_t node_id_offset = 4;
 constexpr std::size_t time_offset = 12;
@@ -37,6 +39,14 @@ std::optional<IntroductionClaim> IntroductionTokens::verify_token(TimePoint now,
   if (age_ms * 1ms > token_lifetime) return std::nullopt;
   return IntroductionClaim{read_big_endian<PeerIndex>(token.data()),
                            read_big_endian<std::uint64_t>(&token[node_id_offset])};
+}
+
+bool IntroductionTokens::is_repetition(TimePoint now, ByteView token, const Address& source) {
+  const std::uint64_t hash = read_big_endian<std::uint64_t>(&token[mac_offset]) + source.port;
+  Use& use = recent_uses_[hash % recent_uses_.size()];
+  if (use.hash == hash && now - use.time < punch_duration) return true;
+  use = {hash, now};
+  return false;
 }
 
 std::uint64_t IntroductionTokens::compute_mac(ByteView token, const Address& address) const {

@@ -26,11 +26,19 @@ class IntroductionTokens {
                                   const Address& player_address) const;
   [[nodiscard]] std::optional<IntroductionClaim> verify_token(TimePoint now, ByteView token,
                                                               const Address& source) const;
+  // Records a valid `token`. Returns true if `source` has presented it so recently that its node is
+  // still punching the hole.
+  [[nodiscard]] bool is_repetition(TimePoint now, ByteView token, const Address& source);
 
  private:
+  struct Use {
+    std::uint64_t hash = 0;
+    TimePoint time = infinite_past;
+  };
   [[nodiscard]] std::uint64_t compute_mac(ByteView token, const Address& address) const;
 
   Key128 key_;
+  std::vector<Use> recent_uses_{16'384};  // Indexed by Use::hash. A collision evicts.
 };
 
 }  // namespace fogrelay::scheduler

@@ -35,6 +35,7 @@ constexpr std::size_t max_grant_size = 96;  // With IPv6, and its share of the o
 // Assignment::site_id, receipt_key and retry_after, and the nodes that its grants replace.
 constexpr std::size_t max_header_size = 108;
 constexpr double max_credit_rate = RequestGate::max_request_rate;  // Of messages with receipts.
+constexpr Duration min_repetition_interval = 50ms;  // A browser's requests wait for its handshake.
 // After an answer that lacks stripes. Only heartbeats can change the next one.
 constexpr Duration shortage_retry_delay = 250ms;
 constexpr Duration loan_retry_delay = 400ms;  // The same while borrowed nodes register.
@@ -387,7 +388,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const ByteView token = request.first(std::min(request.size(), IntroductionTokens::token_size));
     const auto claim = introduction_tokens_.verify_token(now, token, source);
     const FogEntry* entry = claim ? pool_.find_node(claim->node_id) : nullptr;
-    if (claim && entry != nullptr &&
+    if (claim && entry != nullptr && !introduction_tokens_.is_repetition(now, token, source) &&
         viewer_limits_[claim->player].introductions.try_consume_token(now)) {
       Introduction introduction{source};
       if (entry->nat_type == NatType::symmetric) {
@@ -476,9 +477,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   void handle_request(TimePoint now, PeerIndex peer, const AssignmentRequest& request) {
     const Peer& player = server_.get_peer(peer);
     const Duration input_delay = config_.get_input_delay();
-    // The player has repeated a request that was still queued, and accepts that one's answer.
-    if (input_delay > 0us && request.request_id == viewer_limits_[peer].request_id &&
-        now - input_delay < viewer_limits_[peer].answer_time) {
+    // The repetition has left before the answer could arrive, and the player accepts that answer.
+    if (request.request_id == viewer_limits_[peer].request_id &&
+        now - input_delay < viewer_limits_[peer].answer_time + min_repetition_interval) {
       return;
     }
     viewer_limits_[peer].request_id = request.request_id;

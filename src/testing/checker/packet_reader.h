@@ -16,9 +16,9 @@ namespace fogrelay::checker {
 
 // Leaves out stripes, and the probes of NATs and paths.
 [[nodiscard]] inline bool is_channel_packet(ByteView prefix) {
-  constexpr std::array types{PacketType::hello,       PacketType::cookie, PacketType::connect,
-                             PacketType::sealed,      PacketType::reset,  PacketType::denial,
-                             PacketType::sealed_reply};
+  constexpr std::array types{
+      PacketType::hello, PacketType::cookie, PacketType::connect,      PacketType::sealed,
+      PacketType::reset, PacketType::denial, PacketType::sealed_reply, PacketType::priority_sealed};
   return std::ranges::any_of(types, [&](PacketType type) { return has_packet_type(prefix, type); });
 }
 

@@ -85,6 +85,9 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
     return;
   }
   for (FogGrant grant : assignment.grants) {
+    // The answers to a request and to its repetition may overlap.
+    if (request_->granted_stripes[grant.ticket.stripe_index]) continue;
+    request_->granted_stripes.set(grant.ticket.stripe_index);
     grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
     scheduler.request_introduction(grant);
     fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address());
@@ -157,6 +160,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
                         previous->scheduler_index == request_->scheduler_index &&
                         now - previous->start_time < max_answer_age / 2;
   request_->start_time = keeps_id ? previous->start_time : now;
+  if (keeps_id) request_->granted_stripes = previous->granted_stripes;
   if (!keeps_id) scheduler.request_id = ++request_id_;
   request.request_id = scheduler.request_id;
   while (!request.excluded_node_ids.empty() &&

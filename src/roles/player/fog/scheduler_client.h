@@ -50,7 +50,8 @@ class SchedulerClient {
     std::size_t scheduler_index = 0;
     bool is_retry = false;
     RequestState state = RequestState::pending;
-    TimePoint start_time;  // When a request with its id was first sent.
+    TimePoint start_time;       // When a request with its id was first sent.
+    StripeSet granted_stripes;  // Since then.
     std::uint32_t received_grant_count = 0;
     std::optional<std::uint32_t> expected_grant_count;
   };

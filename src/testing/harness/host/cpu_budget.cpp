@@ -27,20 +27,22 @@ constexpr ServerCosts edge_costs{.core_count = 6,
                                  .sent_datagram = {0.05, 0.35},
                                  .sent_webrtc_datagram = {0, 0.6}};
 
-// The scheduler has one thread.
+// With one further thread, for its clients' socket.
 constexpr ServerCosts scheduler_costs{.core_count = 2,
                                       .fixed_role_thread_fraction = 0.02,
                                       .max_queued_datagram_count = 10'000,
-                                      .received_datagram = {3, 0},
-                                      .received_message = {7.5, 0},
+                                      .max_background_us = 200'000,
+                                      .has_input_shards = true,
+                                      .received_datagram = {0.3, 2.5},
+                                      .received_message = {7, 0},
                                       .channel_handshake = {50, 0},
                                       .admitted_handshake = {50, 0},
-                                      .webrtc_handshake = {240, 0},
-                                      .sent_message = {0, 0},  // Part of send_call.
-                                      .sent_message_byte = {0.01, 0},
-                                      .send_call = {5, 0},
-                                      .sent_datagram = {0.35, 0},
-                                      .sent_webrtc_datagram = {0.3, 0}};
+                                      .webrtc_handshake = edge_costs.webrtc_handshake,
+                                      .sent_message = {1, 0},
+                                      .sent_message_byte = {0.04, 0},  // Mostly the matching.
+                                      .send_call = edge_costs.send_call,
+                                      .sent_datagram = edge_costs.sent_datagram,
+                                      .sent_webrtc_datagram = edge_costs.sent_webrtc_datagram};
 
 // As in ParallelSender: the role's thread waits while the other threads are this far behind.
 constexpr double max_queue_delay_us = 4000;
@@ -104,9 +106,10 @@ bool CpuBudget::try_shed_datagram(TimePoint now, const Address& source, ByteView
                                 ? has_webrtc_step(source, datagram, WebRtcStep::hello)
                                 : has_packet_type(datagram, PacketType::hello) ||
                                       channel_packet::is_viewer_connect(datagram);
-  if (Bytes output; !is_handshake && (queue_delay <= max_sheddable_queue_delay ||
-                                      dynamic_cast<const InputDecoder&>(role).decode_datagram(
-                                          datagram, output) != DecodeResult::sheddable)) {
+  const auto* decoder = dynamic_cast<const InputDecoder*>(&role);
+  if (Bytes output;
+      !is_handshake && (queue_delay <= max_sheddable_queue_delay || decoder == nullptr ||
+                        decoder->decode_datagram(datagram, output) != DecodeResult::sheddable)) {
     return false;
   }
   const double decryption_us = is_handshake ? 0 : costs_.received_message.other_threads_us;

@@ -62,9 +62,9 @@ TEST_F(AssignmentTest, IgnoresARepetitionThatWasQueuedBeforeTheAnswerLeft) {
   Client player{*this, PeerRole::viewer, "viewer"};
   ASSERT_THAT(send_request<Assignment>(player, make_request("viewer")), testing::Not(IsEmpty()));
   now += 100ms;
-  input_delay = 101ms;
+  input_delay = 51ms;
   EXPECT_THAT(send_request<Assignment>(player, make_request("viewer")), IsEmpty());
-  input_delay = 99ms;
+  input_delay = 49ms;
   EXPECT_THAT(send_request<Assignment>(player, make_request("viewer")), testing::Not(IsEmpty()));
 }
 
