@@ -184,6 +184,7 @@ TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
 }
 
 TEST_F(EgressQueueTest, RefusesAGrantForARenewalIntervalWhileCpuTimeIsShort) {
+  context.is_unavailable = false;
   PlayerSessions sessions{context};
   DirectAllocator allocator{context, sessions};
   ASSERT_TRUE(sessions.attach_session(now, 0, {}));
