@@ -50,6 +50,7 @@ class EventLoop::Implementation final : public Network {
   explicit Implementation(const EventLoopOptions& options)
       : shedder_(options.get_backlog_tolerance),
         create_stream_filter_(options.create_stream_filter),
+        is_client_packet_(options.is_client_packet),
         sends_in_background_(options.send_thread_count > 0 && !options.keeps_send_order) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
@@ -380,7 +381,15 @@ class EventLoop::Implementation final : public Network {
     if (pause_detector_.advance_time(node, now_)) deferral_.reset();
   }
 
-  // Both return true if more may be queued.
+  // These three return true if more may be queued.
+  [[nodiscard]] bool read_own_socket() {
+    if (shards_.empty()) return receiver_.receive_datagrams(*socket_, handle_datagram_);
+    // The kernel selects the socket for a whole GRO buffer by its first datagram.
+    return receiver_.receive_datagrams(*socket_, [this](const Address& source, ByteView datagram) {
+      if (is_client_packet_(datagram[0])) return shards_.front().filter_datagram(source, datagram);
+      handle_datagram_(source, datagram);
+    });
+  }
   [[nodiscard]] bool deliver_shard_input(Node& node) {
     for (InputShard& shard : shards_) {
       has_had_shard_input_ |= shard.has_input();
@@ -397,8 +406,7 @@ class EventLoop::Implementation final : public Network {
     bool must_read_socket = shards_.empty() || was_paused || descriptors_[0].revents != 0;
     // A pause of the process has stopped the shards' threads too.
     for (bool must_read_shards = was_paused;;) {
-      must_read_socket =
-          must_read_socket && receiver_.receive_datagrams(*socket_, handle_datagram_);
+      must_read_socket = must_read_socket && read_own_socket();
       must_read_shards = must_read_shards && read_shard_sockets();
       if (!deliver_shard_input(node) && !must_read_socket && !must_read_shards) break;
       shedder_.record_read(now_, true);
@@ -421,6 +429,7 @@ class EventLoop::Implementation final : public Network {
 
   InputShedder shedder_;
   StreamFilterFactory create_stream_filter_;
+  ClientPacketTest is_client_packet_;
   bool sends_in_background_;
   std::optional<Deferral> deferral_;  // Set while deferred datagrams are read.
   std::optional<UdpSocket> socket_;

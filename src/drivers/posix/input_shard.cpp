@@ -87,6 +87,14 @@ void InputShard::stop_reading() {
   filter_ = nullptr;
 }
 
+void InputShard::filter_datagram(const Address& source, ByteView datagram) {
+  const std::lock_guard lock{filter_mutex_};
+  if (filter_ == nullptr) return;
+  const TimePoint now = get_monotonic_time();
+  filter_->handle_datagram(now, source, datagram);
+  publish_batch(now);
+}
+
 std::uint64_t InputShard::get_shed_count() const {
   return shedder_.get_shed_count() + recorder_->shed_count;
 }

@@ -43,6 +43,8 @@ class InputShard {
   // arguments must be valid for that long. `decoder` may be null.
   void start_reading(NodeProxy& filter, InputDecoder* decoder);
   void stop_reading();
+  // For a client's datagram that has arrived at another socket.
+  void filter_datagram(const Address& source, ByteView datagram);
   // Rethrows an exception of the filter.
   [[nodiscard]] bool has_input();
   // Passes some of the input to the node, and the filter's datagrams to its network. Returns the

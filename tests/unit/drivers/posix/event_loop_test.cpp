@@ -354,6 +354,20 @@ TEST_P(InputShardTest, ServerPacketsBypassTheFilters) {
   EXPECT_THAT(node.datagrams, testing::ElementsAre(datagram));
 }
 
+// The kernel selects the socket for a whole GRO buffer by its first datagram.
+TEST_P(InputShardTest, FiltersAClientPacketThatSharesABufferWithAServerPacket) {
+  const UdpSocket client{Address::from_ipv4(0x7f000001, 0)};
+  UdpSender sender;
+  for (const Bytes& datagram : {Bytes{server_packet_type, 1}, Bytes{1, 2}})
+    sender.queue_datagram(client, loop.get_local_address(), datagram, {});
+  sender.flush_datagrams();
+  node.react_to_datagram = [&](const Address&, ByteView) {
+    if (node.datagrams.size() == 2) loop.request_stop();
+  };
+  loop.run_node(node);
+  EXPECT_THAT(node.datagrams, testing::ElementsAre(Bytes{server_packet_type, 1}, Bytes{2}));
+}
+
 TEST_P(InputShardTest, DropsOnlySheddableDatagramsWhileTheNodeIsBehind) {
   RecordingDecoder decoder;
   loop.set_input_decoder(decoder);
