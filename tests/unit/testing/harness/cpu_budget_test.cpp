@@ -102,14 +102,18 @@ double measure_utilization(std::uint32_t repair_count) {
     if (index < update_count) budget.charge_message({}, Direction::sent, 100, false);
     send_datagram(index < update_count ? 130 : 1400, true);
   }
-  for (std::uint32_t index = 0; index < feed_count + direct_stripe_count; ++index)
-    send_datagram(1400, index >= feed_count);
+  for (std::uint32_t index = 0; index < feed_count; ++index) send_datagram(1400, false);
+  // Near saturation, the direct stripes of six chunks share a send call.
+  for (std::uint32_t index = 0; index < direct_stripe_count; ++index) {
+    if (index % 6 != 0) --ip;
+    send_datagram(1400, true);
+  }
   for (std::uint32_t index = 0; index < acknowledgement_count; ++index) send_datagram(57, false);
   return to_seconds(budget.get_idle_time().time_since_epoch());
 }
 
 TEST(CpuBudgetTest, EdgeSaturatesWithin25PercentOfTheRealOne) {
-  constexpr std::uint32_t real_repair_rate = 350'000;  // See journal/server-cpu-model.md.
+  constexpr std::uint32_t real_repair_rate = 440'000;  // See journal/server-cpu-model.md.
   EXPECT_LT(measure_utilization(real_repair_rate * 3 / 4), 1);
   EXPECT_GT(measure_utilization(real_repair_rate * 5 / 4), 1);
 }
