@@ -137,6 +137,10 @@ export class FogrelayPlayer extends EventTarget {
   getStatistics(): PlayerStatistics;
   /** The cluster's streams, of which the first is the default. Empty until an edge has answered. */
   getStreams(): Stream[];
+  /** Changes to another match. The viewer keeps its connections and its admission. */
+  selectStream(stream: string): void;
+  /** The selected stream. Empty while the default one is not known. */
+  getStreamName(): string;
   /** The renditions of this player's stream, without those that the browser has failed to decode. */
   getRenditions(): Rendition[];
   /** Takes effect at one of the next keyframes. 0 removes the ceiling. */

@@ -49,26 +49,27 @@ function formatMatchName(streamName) {
   return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
-/**
- * @param {FogrelayPlayer} player
- * @param {string} requestedName
- */
-export function connectMatchMenu(player, requestedName) {
+/** @param {FogrelayPlayer} player */
+export function connectMatchMenu(player) {
+  const { title } = document;
+  const heading = getElement("title").textContent ?? "";
   const menu = getMenu("match");
   menu.onchange = () => {
     const url = new URL(location.href);
     url.searchParams.set("stream", menu.value);
-    location.assign(url);
+    history.replaceState(null, "", url);
+    player.selectStream(menu.value);
   };
   player.addEventListener("streams", ({ detail: { streams } }) => {
     const names = streams.map(({ name }) => name);
-    const name = requestedName || (names[0] ?? "");
+    const name = player.getStreamName();
     /** @type {[string, string][]} */
     const options = names.map((item) => [formatMatchName(item), item]);
     setOptions(menu, names.includes(name) ? options : [["Choose a match", name], ...options], name);
     menu.hidden = names.every((item) => item === name);
-    if (!names.includes(name) || name === DEFAULT_STREAM_NAME) return;
-    setText("title", (document.title = formatMatchName(name)));
+    const hasOwnTitle = names.includes(name) && name !== DEFAULT_STREAM_NAME;
+    document.title = hasOwnTitle ? formatMatchName(name) : title;
+    setText("title", hasOwnTitle ? formatMatchName(name) : heading);
   });
 }
 

@@ -100,7 +100,7 @@ async function startPlayer() {
   player.addEventListener("wrongformat", ({ detail }) => reloadForFormat(detail.isCmaf));
   Object.assign(window, { fogrelayPlayer: player });
   connectMessage(player);
-  connectMatchMenu(player, stream);
+  connectMatchMenu(player);
   connectQualityMenu(player, maxBitrateKbps);
   connectTrackMenus(player, video);
   connectReplayButtons(player, video);

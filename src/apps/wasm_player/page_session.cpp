@@ -73,9 +73,18 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
       description_(std::make_shared<wasm::ClusterDescription>(
           wasm::parse_cluster_description(options.at("cluster").get<std::string>()))),
       network_(*this, std::bind_front(&PageSession::handle_datagram, this)),
-      output_(list_edge_names(description_->cluster)) {
+      options_(options) {
+  network_.set_time(now);
+  start_player({description_, &description_->cluster});
+  options_.erase("cluster");
+}
+
+void PageSession::start_player(std::shared_ptr<const ClusterInfo> cluster) {
+  const nlohmann::json& options = options_;
+  output_.emplace(list_edge_names(*cluster));
+  stream_name_error_.clear();
   player::PlayerConfig config;
-  config.cluster = {description_, &description_->cluster};
+  config.cluster = std::move(cluster);
   config.random_seed = generate_system_seed();
   config.resolve_address = std::bind_front(&PageSession::resolve_host, this);
   config.token = read_token(options);
@@ -89,24 +98,34 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
   const playback::CdnFallback fallback =
       playback::create_cdn_fallback(config.cluster->settings, config.stream_name,
                                     Random{generate_system_seed()}.generate_fraction());
-  output_.set_cdn_fallback(fallback);
+  output_->set_cdn_fallback(fallback);
   if (const double timeout_ms = options.value("cdnTimeoutMs", 0.0); timeout_ms > 0)
-    output_.select_gateway(from_seconds(timeout_ms / 1000) + fallback.delay);
+    output_->select_gateway(from_seconds(timeout_ms / 1000) + fallback.delay);
   config.max_rate = read_max_rate(options);
   config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));
-  if (options.at("usesRawMpegAudio")) output_.get_segment_writer().enable_raw_mpeg_audio();
-  network_.set_time(now);
+  if (options.at("usesRawMpegAudio")) output_->get_segment_writer().enable_raw_mpeg_audio();
   const bool is_service = options.value("isService", false);
-  if (is_service) output_.select_transport_stream();
+  if (is_service) output_->select_transport_stream();
   Network& network = is_service ? static_cast<Network&>(host_network_) : network_;
-  player_ = player::create_player(std::move(config), network, output_, now);
+  player_ = player::create_player(std::move(config), network, *output_, now_);
+}
+
+// The connections stay open, and the new player takes over the admission of its account.
+void PageSession::change_stream(const nlohmann::json& message) {
+  auto cluster = std::make_shared<const ClusterInfo>(player_->get_cluster());
+  player_->shut_down(now_);
+  player_.reset();
+  options_.update(message);
+  post_message({{"type", "streamChanged"}, {"stream", options_.at("stream")}});
+  start_player(std::move(cluster));
+  output_->set_time(now_);
 }
 
 void PageSession::advance_time(TimePoint now) {
   now_ = std::max(now_, now);
   network_.set_time(now_);
-  output_.set_time(now_);
+  output_->set_time(now_);
   pause_detector_.advance_time(*player_, now_);
 }
 
@@ -122,17 +141,20 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     network_.handle_nat_behavior({message.at("hasDependentMapping"), message.at("filtersByPort")});
   } else if (type == "setToken") {
     player_->set_token(read_token(message));
+    options_["token"] = message.at("token");
+  } else if (type == "setStream") {
+    change_stream(message);
   } else if (type == "updateAddresses") {
     update_addresses(message.at("cluster").get<std::string>());
   } else if (type == "setMaxBitrate") {
     player_->set_max_rate(read_max_rate(message));
     player_->set_excluded_tracks(read_excluded_tracks(message));
   } else if (type == "selectAudio") {
-    output_.get_segment_writer().select_audio_track(message.at("index"));
+    output_->get_segment_writer().select_audio_track(message.at("index"));
   } else if (type == "request") {
-    output_.handle_request(message);
+    output_->handle_request(message);
   } else if (type == "restartMedia") {
-    output_.restart_output();
+    output_->restart_output();
   }
 }
 
@@ -140,8 +162,8 @@ void PageSession::handle_timeout() {
   player_->handle_timeout(now_);
   network_.check_connections();
   if (now_ < status_time_) return;
-  output_.handle_timeout();
-  status_time_ = std::min(now_ + status_interval, output_.get_next_timeout());
+  output_->handle_timeout();
+  status_time_ = std::min(now_ + status_interval, output_->get_next_timeout());
   post_status();
 }
 
@@ -198,7 +220,7 @@ void PageSession::update_addresses(std::string_view description_text) {
 }
 
 void PageSession::post_status() {
-  nlohmann::json status = output_.describe_status();
+  nlohmann::json status = output_->describe_status();
   status["type"] = "status";
   if (!stream_name_error_.empty() && status.at("interruptionCause") == "waiting")
     status["interruption"] = stream_name_error_;

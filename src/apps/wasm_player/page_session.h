@@ -35,6 +35,8 @@ class PageSession final : private wasm::ConnectionHost {
   void close_connection(wasm::ConnectionId id) override;
   void probe_nat(const Address& edge, const Address& scheduler) override;
   [[nodiscard]] std::vector<Address> resolve_host(const std::string& host_port);
+  void start_player(std::shared_ptr<const ClusterInfo> cluster);
+  void change_stream(const nlohmann::json& message);
   void update_addresses(std::string_view description_text);
   void post_status();
 
@@ -45,7 +47,8 @@ class PageSession final : private wasm::ConnectionHost {
   bool has_unknown_host_ = false;  // Since the last status.
   wasm::BrowserNetwork network_;
   HostNetwork host_network_;  // A service uses it instead.
-  PageOutput output_;
+  nlohmann::json options_;
+  std::optional<PageOutput> output_;
   PauseDetector pause_detector_;
   std::unique_ptr<player::Player> player_;
 };

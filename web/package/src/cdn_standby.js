@@ -48,6 +48,14 @@ export class CdnStandby {
     this.#timer = window.setInterval(() => this.#updatePlayback(urls), UPDATE_INTERVAL_MS);
   }
 
+  /** @param {string} streamName */
+  selectStream(streamName) {
+    const cause = this.#cause;
+    this.#streamName = streamName;
+    this.stopUpdates();
+    if (cause) void this.startPlayback(cause);
+  }
+
   /** The CDN's video continues until the module's first segment. */
   stopUpdates() {
     clearInterval(this.#timer);

@@ -25,6 +25,7 @@ export class FogrelayPlayer extends EventTarget {
   #standby;
   #counters;
   #streamName;
+  #moduleStreamName = ""; // It lags behind #streamName until the module has confirmed a change.
   #ceiling = new RenditionCeiling();
   /** @type {api.Stream[]} */
   #streams = [];
@@ -44,8 +45,9 @@ export class FogrelayPlayer extends EventTarget {
     this.#ceiling.maxBitrateKbps = options.maxBitrateKbps;
     this.#streamName = options.stream;
     this.#session = new ModuleSession(options, {
-      getOutputOptions: () => ({ stream: this.#streamName, ...this.#ceiling.getLimits(), ...describeAudioSupport() }),
+      getOutputOptions: () => this.#getOutputOptions(),
       handleStart: () => {
+        this.#moduleStreamName = this.#streamName;
         this.#standby.stopUpdates();
         this.selectAudioTrack(this.#audioIndex);
       },
@@ -97,6 +99,27 @@ export class FogrelayPlayer extends EventTarget {
     return this.#ceiling.selectDecodable(this.#getAllRenditions());
   }
 
+  /** @param {string} stream */
+  selectStream(stream) {
+    checkArgument(typeof stream === "string", `stream must be a string, not ${stream}`);
+    if (stream === this.#streamName || this.#lifetime.signal.aborted) return;
+    this.#streamName = stream;
+    this.#status = undefined;
+    this.#bitrateKbps = null;
+    this.#audioIndex = 0;
+    this.#ceiling.clearExclusions();
+    this.#media.clearMedia();
+    this.#media.setOverflowUrls([]);
+    this.#setState(states.CONNECTING_STATE);
+    this.#standby.selectStream(stream);
+    this.#session.postMessage({ type: "setStream", ...this.#getOutputOptions() });
+    this.#emitEvent("streams", { streams: this.getStreams() });
+  }
+
+  getStreamName() {
+    return this.#streamName || (this.#streams[0]?.name ?? "");
+  }
+
   /** @param {number} maxBitrateKbps */
   setMaxBitrate(maxBitrateKbps) {
     this.#ceiling.maxBitrateKbps = checkMaxBitrate(maxBitrateKbps);
@@ -126,6 +149,10 @@ export class FogrelayPlayer extends EventTarget {
     this.#stopPlayer(states.createState("destroyed"));
   }
 
+  #getOutputOptions() {
+    return { stream: this.#streamName, ...this.#ceiling.getLimits(), ...describeAudioSupport() };
+  }
+
   #getAllRenditions() {
     const stream = this.getStreams().find(({ name }) => !this.#streamName || name === this.#streamName);
     return stream?.renditions ?? [];
@@ -133,6 +160,11 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {ModuleMessage} message */
   #handleMessage(message) {
+    if (message.type === "streamChanged") {
+      this.#moduleStreamName = message.stream;
+      return this.#media.clearMedia();
+    }
+    if (this.#moduleStreamName !== this.#streamName) return;
     switch (message.type) {
       case "segment":
         return this.#media.appendSegment(message);

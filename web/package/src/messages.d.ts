@@ -25,6 +25,7 @@ export type PageMessage =
   | { type: "setToken"; token: string }
   | { type: "updateAddresses"; cluster: string }
   | { type: "setMaxBitrate"; maxBitrateKbps: number; excludedTrackIds: number[] }
+  | ({ type: "setStream" } & OutputOptions)
   | { type: "selectAudio"; index: number }
   // The next segment is an initialization segment.
   | { type: "restartMedia" }
@@ -129,6 +130,8 @@ export type ModuleMessage =
   | Segment
   | CaptionData
   | { type: "cue"; detail: Cue; bytes: Bytes }
+  // The following messages are of that stream.
+  | { type: "streamChanged"; stream: string }
   | Status
   | ResponseMessage
   | Source
