@@ -24,7 +24,7 @@ as the case for bandwidth.
 ## Design
 
 - **Scripted players, not real ones.** 40,000 real players need more cores than the machine has. The cost is that the load is open-loop: it repeats no
-  request and does not slow down. Real players repeat theirs, so a real overload is worse.
+  request, and slows down only [for a refusal](edge-cpu-shortage.md). Real players repeat theirs, so a real overload is worse.
 - **Requests follow a timer, and name the origin's newest chunk that is 150 ms old.** A first prototype sent a request when a direct stripe arrived. Four
   players in five have none, and a slow edge would have lowered its own load.
 - **An answer counts only if it matches an open request, has the right bytes, and precedes the deadline.** The headline is the worst phase's, because a mean would hide the peak.

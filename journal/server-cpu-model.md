@@ -47,6 +47,21 @@ The edge's model figures are the benchmark's operations charged to `CpuBudget`, 
 role thread was at only 83%, and its clients' cores were nearly full, so that real figure is probably too low. The scheduler's model figure is from a simulation with `--payloads-off`: 0.1 cores,
 200 fog nodes, 2,000 players and then 1,000 joins in 3 s, multiplied by 20.
 
+## The sharded edge
+
+The figures above are from before [sharding](edge-threads.md). The edge's present costs are fitted to its cores and profiles, on six cores beside a full site's other load:
+
+| Repairs a second | 0 | 184,000 | 282,000 | 437,000 |
+|---|---|---|---|---|
+| Real cores | 2.7 | 4.4 | 4.4 | 4.8 |
+
+The cost rises slowly, because a busier edge coalesces and batches more. The clients' cores limited the last run, which answered every request. The model saturates at
+about 480,000, by calculation, and then overstates the cores by about a fifth. In a profile of 4,000 joins a second, a join cost the role's thread 92 µs with its messages. Its key exchanges
+took 110 µs for the channel, which served as the scale, and 65 µs for DTLS.
+
+The costs alone did not stop the collapse of a kickoff, which began with handshakes. The model therefore also got the real priorities: servers' packets first, shedding after 50 and
+200 ms, key exchanges on idle cores, and delayed SCTP acknowledgements. It drops a key exchange beyond a backlog of 0.2 s of one core, and does not delay the others.
+
 ## Wrong guesses
 
 - **A message costs by its size.** At 0.04 µs a byte, statuses with a catalog and a lease cost tens of microseconds, and a simulated edge saturated with 300 of its 1,000 viewers.
@@ -58,9 +73,7 @@ role thread was at only 83%, and its clients' cores were nearly full, so that re
 ## Limits
 
 - A site with a fortieth of the cores has the right utilization, but each operation takes 40 times as long. A browser's handshake stops such a scheduler for 10 ms.
-- The cost of a WebRTC handshake is from an earlier benchmark, and the edge's channel handshake is an estimate. Neither was calibrated here, nor was the limit of all cores together.
-- The model has no `InputShedder` and defers no key exchange, so a surge of joins hurts it more than the real servers.
-- Scans of all sessions are a constant 10% of the edge's thread. A redesign of the threads or the scans must change the costs, and measure again.
+- Scans of all sessions are a constant 6% of the edge's thread. A redesign of the threads or the scans must change the costs, and measure again.
 
 ## Match day on these servers
 
