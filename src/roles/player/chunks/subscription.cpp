@@ -84,7 +84,7 @@ bool Subscription::is_position_stale(TimePoint now) const {
   // Each status covers the chunks up to its latest_sequence, and says whether playback can start.
   if (!stream_.is_status_stale(now)) return false;
   const DeadlineEstimator& deadlines = stream_.get_deadlines();
-  return deadlines.get_min_origin_time(assembler_.get_next_sequence()) <=
+  return deadlines.get_min_origin_time(assembler_.get_unready_sequence()) <=
          deadlines.get_due_origin_time(now);
 }
 

@@ -324,7 +324,7 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
       !edge.is_awaiting_status)
     return close_if_idle(now, edge);
   const bool has_new_supply =
-      needs_supply && is_discovery_complete_ && count_supply() != edge.reported_supply &&
+      needs_supply && is_discovery_complete_ && is_supply_report_needed(edge) &&
       now - edge.get_request_time() > std::max(supply_report_interval, edge.get_backoff(now));
   if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
       !needs_stall_probe(now, edge, is_home)) {
@@ -418,6 +418,16 @@ SupplyCounts EdgeClient::count_supply() const {
   SupplyCounts counts{.fog_count = std::min(fog_stripe_count_, data_stripe_count)};
   for (const EdgeConnection& edge : edges_) counts.direct_count += count_stripes(edge.granted_mask);
   return counts;
+}
+
+// While sources connect one by one, the edge needs to hear at once only of the last.
+bool EdgeClient::is_supply_report_needed(const EdgeConnection& edge) const {
+  const SupplyCounts counts = count_supply();
+  const SupplyCounts& reported = edge.reported_supply;
+  const bool is_growing = counts.direct_count == reported.direct_count &&
+                          counts.fog_count > reported.fog_count &&
+                          counts.fog_count + counts.direct_count < data_stripe_count;
+  return counts != reported && !is_growing;
 }
 
 bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bool is_home) const {

@@ -117,6 +117,7 @@ class EdgeClient {
   // `usable_index` is that of the first usable edge.
   void update_edge(TimePoint now, std::size_t index, StripeMask mask, std::size_t usable_index);
   [[nodiscard]] SupplyCounts count_supply() const;
+  [[nodiscard]] bool is_supply_report_needed(const EdgeConnection& edge) const;
   // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
                                        bool is_home) const;

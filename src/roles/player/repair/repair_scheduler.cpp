@@ -13,8 +13,8 @@ constexpr std::uint32_t max_spare_count = 1;
 constexpr Duration max_refusal_duration = 1s;
 constexpr Duration catch_up_queue_duration = 40ms;  // Of the stream, at the player's downlink.
 constexpr Duration min_retry_margin = 40ms;
-constexpr double max_deferred_age_ratio = 0.5;  // Of the playout deadline.
-constexpr Duration slow_edge_duration = 1s;     // After a timeout.
+constexpr double max_deferred_age_ratio = 0.55;  // Of the playout deadline.
+constexpr Duration slow_edge_duration = 1s;      // After a timeout.
 
 }  // namespace
 
