@@ -177,6 +177,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [deferred-input](deferred-input.md): Saving wake-ups by deferring input to the next timeout.
 - [scheduler-cost](scheduler-cost.md): Where the scheduler's memory and CPU time go. A rejected change is in [min-read-interval.patch](min-read-interval.patch).
 - [player-cpu](player-cpu.md): Bringing the player below 1% of a core.
+- [many-matches](many-matches.md): 160 tracks, and a change of match without a reload.
 - [router-builds](router-builds.md): Static builds with musl, the cost of a packet, and weak CPUs.
 - [fog-updates](fog-updates.md): Signed updates in stages, with a rollback.
 - [fog-cpu-floor](fog-cpu-floor.md): The least CPU time that a fog node can use.

@@ -61,6 +61,8 @@ bool OriginClient::handle_datagram(TimePoint now, const Address& source, ByteVie
   } else if (const auto* refusal = std::get_if<FetchRefusal>(&*message)) {
     const auto entry = downloads_.find({refusal->track_id, refusal->sequence});
     if (entry != downloads_.end()) handle_refusal(now, link_index, entry->second);
+  } else if (const auto* page = std::get_if<CatalogPage>(&*message)) {
+    catalog_.add_page(*page);
   } else if (const auto* update = std::get_if<CatalogUpdate>(&*message)) {
     const SequenceNumber previous_version = catalog_.get_catalog().version;
     catalog_.update_catalog(update->signed_catalog, keys_);

@@ -276,11 +276,14 @@ struct FeedStatus {
   Duration edge_time{};  // Zero if the update may have waited while the edge was stalled.
   std::optional<std::uint32_t> referral_site_id;  // As in EdgeStatus.
   TrackId track_id;
-  std::vector<TrackStatus> other_tracks;  // All others in the catalog, fed or not.
+  // Of the catalog, fed or not. With `omits_tracks`: those of the fed streams, and further ones in
+  // turn.
+  std::vector<TrackStatus> other_tracks;
   // In thousandths: the share of its stripes that a node with a backlog may leave to the edges.
   std::uint32_t drain_share = 0;
   std::vector<IndexUpdate> index_updates;  // They answer FeedUpdate::index_requests.
   bool may_have_starved_players = false;   // At this edge or another.
+  bool omits_tracks = false;
 };
 
 // An edge's part of the audience and of the supply. All rates are wire rates.
@@ -565,13 +568,20 @@ struct StreamReport {
   std::uint32_t site_id = 0;  // Of the scheduler.
 };
 
+// Origin or edge to client: a leading part of a signed catalog that one message cannot hold.
+struct CatalogPage {
+  SequenceNumber version;
+  std::uint32_t index = 0;
+  Bytes bytes;
+};
+
 using ControlMessage =
     std::variant<PlayerUpdate, EdgeStatus, RepairRequest, RepairRefusal, AuditRequest, AuditReply,
                  FeedUpdate, FeedStatus, HeadroomReport, Heartbeat, HeartbeatReply, Introduction,
                  AssignmentRequest, Assignment, ReceiverReport, SubscriptionUpdate,
                  SubscriptionStatus, SiteListPage, DelayProbe, TrackSwitch, PoolReport,
                  StreamReport, ReceiptReport, ReceiptStatus, FinalReceipts, QuotaTransfer,
-                 FileRequest, FilePage, LoanRequest, LoanOrder>;
+                 FileRequest, FilePage, LoanRequest, LoanOrder, CatalogPage>;
 
 // Returns the RepairRequest that `message` is or carries, or nullptr.
 [[nodiscard]] inline const RepairRequest* find_repair_request(const ControlMessage& message) {

@@ -105,7 +105,7 @@ struct OriginStatus {
   bool is_current = false;
   TrackId track_id;
   std::optional<CapacityBalance> balance;  // For an edge, while any has a shortfall.
-  std::vector<TrackId> track_ids;          // All that the origin logs. Not sent to edges.
+  std::vector<TrackId> track_ids;          // See ChunkLog::list_track_ids. Not sent to edges.
   std::optional<Duration> wall_time;  // Since the Unix epoch, for a poll with a timeline_cursor.
   std::vector<std::uint16_t> input_programs;  // See Origin::set_input_programs.
   // How long the answers of both other origins have been overdue.
@@ -157,7 +157,7 @@ struct PendingRecords {
 };
 
 using OriginMessage = std::variant<OriginPoll, OriginStatus, ChunkFetch, FetchRefusal,
-                                   CatalogUpdate, IndexUpdate, PendingRecords>;
+                                   CatalogUpdate, IndexUpdate, PendingRecords, CatalogPage>;
 
 // The message is nested in field 100, so that it is never taken for a ControlMessage. The result
 // is valid until the thread's next call.

@@ -6,8 +6,9 @@
 namespace fogrelay::fog {
 namespace {
 
-constexpr Duration linger_duration = 2s;  // After the last subscriber.
-constexpr Duration idle_timeout = 3s;     // Without a chunk, while another track has some.
+constexpr Duration linger_duration = 2s;   // After the last subscriber.
+constexpr Duration idle_timeout = 3s;      // Without a chunk, while another track has some.
+constexpr Duration listing_timeout = 30s;  // It exceeds two turns of the largest catalog.
 
 }  // namespace
 
@@ -17,12 +18,18 @@ FeedTracks::FeedTracks(TrackId initial_id)
 
 bool FeedTracks::handle_status(TimePoint now, const FeedStatus& status) {
   const SequenceNumber previous_sequence = primary_->latest_sequence;
-  for (auto& [id, track] : tracks_) track.is_live = false;
-  slot_rate_ = 0;
+  status_time_ = now;
   if (status.may_have_starved_players) starvation_time_ = now;
   update_track(
       now, {status.track_id, status.latest_sequence, status.stripe_rate, status.chunk_interval});
   for (const TrackStatus& other : status.other_tracks) update_track(now, other);
+  slot_rate_ = 0;
+  for (auto& [id, track] : tracks_) {
+    const bool is_listed_in_turn = status.omits_tracks && !track.is_held;
+    track.is_live = track.listing_time == now || (track.is_live && is_listed_in_turn &&
+                                                  now - track.listing_time < listing_timeout);
+    if (track.is_live) slot_rate_ = std::max(slot_rate_, track.stripe_rate);
+  }
   return primary_->latest_sequence > previous_sequence;
 }
 
@@ -30,10 +37,9 @@ void FeedTracks::update_track(TimePoint now, const TrackStatus& status) {
   if (status.chunk_interval <= 0us) return;
   FeedTrack& track = tracks_[status.track_id];
   track.id = status.track_id;
-  track.is_live = true;
+  track.listing_time = now;
   track.stripe_rate = status.stripe_rate.get_bytes_per_second();
   track.chunk_interval = status.chunk_interval;
-  slot_rate_ = std::max(slot_rate_, track.stripe_rate);
   if (status.latest_sequence <= track.latest_sequence) return;
   track.latest_sequence = status.latest_sequence;
   track.advance_time = now;
@@ -70,7 +76,9 @@ bool FeedTracks::select_tracks(TimePoint now) {
     if (std::exchange(track.is_held, is_held) == is_held) continue;
     has_changed = true;
     track.is_new = is_held;
-    track.gaps.restart_feed(track.latest_sequence);
+    // The position of a track that statuses list in turn is too old to resume from.
+    const bool is_position_current = track.listing_time == status_time_;
+    track.gaps.restart_feed(is_position_current ? track.latest_sequence : SequenceNumber{});
   }
   return has_changed;
 }

@@ -11,7 +11,8 @@ namespace fogrelay::fog {
 
 struct FeedTrack {
   TrackId id;
-  bool is_live = false;    // The last status listed it.
+  bool is_live = false;  // Statuses list it.
+  TimePoint listing_time = infinite_past;
   double stripe_rate = 0;  // Planned wire bytes per second.
   Duration chunk_interval = 100ms;
   SequenceNumber latest_sequence;  // Received or reported.
@@ -60,6 +61,7 @@ class FeedTracks {
   std::map<TrackId, FeedTrack> tracks_;  // None is ever removed.
   FeedTrack* primary_;
   double slot_rate_ = 0;
+  TimePoint status_time_ = infinite_past;
   TimePoint starvation_time_ = infinite_past;
   IndexRelay index_relay_;
 };

@@ -305,13 +305,20 @@ const TrackLog& ChunkLog::get_track(TrackId track_id) const {
   return entry == tracks_.end() ? empty_log : entry->second;
 }
 
-std::vector<TrackId> ChunkLog::list_track_ids() const {
+std::vector<TrackId> ChunkLog::list_track_ids(TrackId polled_id, std::size_t turn) const {
   std::vector<TrackId> track_ids;
   for (const TrackConfig& track : config_.tracks) track_ids.push_back(track.id);
   for (const auto& [track_id, track] : tracks_) {
-    if (track_ids.size() == max_status_track_count) break;
     if (!is_configured(track_id) && !track.get_chunks().empty()) track_ids.push_back(track_id);
   }
+  if (track_ids.size() <= max_status_track_count) return track_ids;
+  const auto others = std::partition(track_ids.begin() + 1, track_ids.end(), [&](TrackId id) {
+    return id == polled_id || id == get_late_track_id(polled_id);
+  });
+  std::sort(others, track_ids.end());
+  const auto offset = turn % static_cast<std::size_t>(track_ids.end() - others);
+  std::rotate(others, others + static_cast<std::ptrdiff_t>(offset), track_ids.end());
+  track_ids.resize(max_status_track_count);
   return track_ids;
 }
 

@@ -35,8 +35,9 @@ class ChunkLog {
   [[nodiscard]] const std::map<TrackId, TrackLog>& get_tracks() const { return tracks_; }
   [[nodiscard]] const IndexLog& get_index_log() const { return index_log_; }
   [[nodiscard]] bool is_configured(TrackId track_id) const;
-  // The configured tracks, then the others that have chunks; at most max_status_track_count.
-  [[nodiscard]] std::vector<TrackId> list_track_ids() const;
+  // The configured tracks, then the others that have chunks. If they exceed max_status_track_count:
+  // the first, `polled_id` and its late track, and others that vary with `turn`.
+  [[nodiscard]] std::vector<TrackId> list_track_ids(TrackId polled_id, std::size_t turn) const;
   // False after a failed write until one succeeds, and while a write is stalled.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   void collect_metrics(TimePoint now, MetricSink& sink) const;

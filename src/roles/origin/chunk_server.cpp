@@ -152,7 +152,7 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
     if (poll->balance) balances_.add_report(now, channels_.get_peer(peer).address, *poll->balance);
     if (poll->committed_rate)
       commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
-    send_catalog(peer, *poll);
+    if (poll->track_id == client.begin()->first) send_catalog(peer, *poll);
     for (const IndexRequest& request : poll->index_requests) send_records(peer, request);
     if (poll->kind == OriginClientKind::origin) send_pending_records(peer, *poll);
     send_status(now, peer, *poll, true);
@@ -219,6 +219,8 @@ void ChunkServer::send_content_keys(PeerIndex peer, const ChunkHeader& header) {
 void ChunkServer::send_catalog(PeerIndex peer, const OriginPoll& poll) {
   CatalogUpdate update{catalog_.get_update(poll.catalog_version)};
   if (update.signed_catalog.empty()) return;
+  for (const CatalogPage& page : catalog_.get_pages(poll.catalog_version))
+    channels_.send_message(peer, encode_origin_message(page));
   update.version_mac = compute_catalog_mac(*config_.keys, catalog_.get_catalog().version);
   channels_.send_message(peer, encode_origin_message(std::move(update)));
 }
@@ -266,7 +268,9 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
         index_log.get_index().get_chain(poll.track_id, request.kind).get_checkpoint());
   }
   const TrackLog& log = log_.get_track(poll.track_id);
-  if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
+  if (poll.kind != OriginClientKind::edge)
+    status.track_ids = log_.list_track_ids(
+        poll.track_id, clients_[peer][poll.track_id].status_count++ + poll.track_id.value);
   if (poll.kind == OriginClientKind::origin) {
     status.head_id = index_log.get_head_id(poll.track_id);
     status.durable_head_id = index_log.get_durable_head_id(poll.track_id);

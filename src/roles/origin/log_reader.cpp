@@ -71,8 +71,10 @@ class LogReader final : public Node, private OriginClientListener {
       for (const TrackId track_id : status.track_ids) {
         if (!is_late_track(track_id)) ids.push_back(track_id.value);
       }
-      return finish_copy(fmt::format("it has no track with the id {}, only {}",
-                                     config_.track_id.value, fmt::join(ids, ", ")));
+      return finish_copy(
+          fmt::format("it has no track with the id {}, {} {}", config_.track_id.value,
+                      status.track_ids.size() < max_status_track_count ? "only" : "but for example",
+                      fmt::join(ids, ", ")));
     }
     copy_.has_late_input =
         std::ranges::count(status.track_ids, get_late_track_id(config_.track_id)) > 0;

@@ -63,7 +63,7 @@ BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
-                       drain_share, index_updates, may_have_starved_players))
+                       drain_share, index_updates, may_have_starved_players, omits_tracks))
 BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
@@ -159,6 +159,7 @@ BOOST_DESCRIBE_STRUCT(IndexRecord, (),
 BOOST_DESCRIBE_STRUCT(PendingRecords, (), (signed_records))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
+BOOST_DESCRIBE_STRUCT(CatalogPage, (), (version, index, bytes))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog, version_mac))
 BOOST_DESCRIBE_STRUCT(ContentKeyGrant, (), (keys))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))

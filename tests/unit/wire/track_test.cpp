@@ -110,7 +110,7 @@ TEST_F(CatalogTest, RelaysTheSignedCatalogOnlyToPeersWithALowerVersion) {
   EXPECT_THAT(store.get_update({5}), testing::IsEmpty());
 }
 
-TEST_F(CatalogTest, LargestCatalogFitsItsStatedSize) {
+TEST_F(CatalogTest, LargestCatalogArrivesOnceAllPagesHave) {
   Catalog catalog{{UINT64_MAX}};
   const CatalogTrack track{{255}, Bitrate::from_mbps(200), Bitrate::from_mbps(2000)};
   catalog.streams.assign(max_stream_count,
@@ -118,6 +118,18 @@ TEST_F(CatalogTest, LargestCatalogFitsItsStatedSize) {
                           std::vector(max_track_count / max_stream_count, track)});
   store.sign_catalog(catalog, derive_signing_key(seed));
   EXPECT_LE(store.get_update({}).size(), 600U);
+  const std::span<const CatalogPage> pages = store.get_pages({});
+  ASSERT_GT(pages.size(), 1U);
+  CatalogStore player;
+  player.add_page({{5}, 7, {1, 2, 3}});
+  for (const CatalogPage& page : pages.subspan(1)) player.add_page(page);
+  player.update_catalog(store.get_update({}), public_key);
+  EXPECT_THAT(player.get_catalog().streams, testing::IsEmpty());
+  player.add_page(pages.front());
+  player.update_catalog(store.get_update({}), public_key);
+  EXPECT_EQ(player.get_catalog(), catalog);
+  EXPECT_EQ(player.get_pages({}).size(), pages.size());
+  EXPECT_THAT(player.get_pages(catalog.version), testing::IsEmpty());
 }
 
 TEST_F(CatalogTest, KeepsTheHighestVersion) {

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration max_sampled_input_delay = 5ms;
 constexpr double max_drain_utilization = 0.8;
+// A status lists all tracks of a small catalog. See journal/many-matches.md.
+constexpr std::size_t max_complete_track_count = 16;
+constexpr std::ptrdiff_t max_listed_track_count = 36;
+constexpr std::ptrdiff_t rotating_track_count = 12;
 constexpr std::ptrdiff_t prefetch_distance = 8;  // In feeds.
 
 double compute_variation(const std::vector<double>& values) {
@@ -39,7 +43,7 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   const bool has_room =
       update_feed(peer, feed, stripe_indices, tracks, update.extensions) ||
       (!update.extensions.empty() && update_feed(peer, feed, stripe_indices, tracks, {}));
-  FeedStatus status = make_status(now, update, has_room);
+  FeedStatus status = make_status(now, update, feed, has_room);
   add_index_updates(context_, peer, update.index_requests, status);
   context_.send_message(peer, status);
   if (!std::ranges::equal(feed.stripe_indices, update.stripe_indices)) return;
@@ -95,7 +99,8 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   return ledger.get_rates().feed <= ledger.get_capacity();
 }
 
-FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, bool has_room) const {
+FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, Feed& feed,
+                                    bool has_room) const {
   const bool is_unavailable = context_.is_unavailable || !has_room;
   // The node would take the wait for a queue on its uplink, and shed its players onto the edges.
   const bool has_waited = now < context_.stale_input_end_time ||
@@ -124,7 +129,37 @@ FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, boo
     status.stripe_rate = entry.stripe_rate;
     status.chunk_interval = entry.chunk_interval;
   }
+  if (status.other_tracks.size() >= max_complete_track_count)
+    select_listed_tracks(update, feed, status);
   return status;
+}
+
+void FeedService::select_listed_tracks(const FeedUpdate& update, Feed& feed,
+                                       FeedStatus& status) const {
+  const auto find_stream = [&](TrackId id) -> const EdgeStream* {
+    const EdgeTrack* track = context_.tracks.find_track(id);
+    return track == nullptr ? nullptr : track->stream;
+  };
+  std::vector<const EdgeStream*> fed_streams{find_stream(update.track_id)};
+  for (const TrackId id : feed.track_ids) fed_streams.push_back(find_stream(id));
+  std::vector<TrackStatus>& tracks = status.other_tracks;
+  const auto others =
+      std::stable_partition(tracks.begin(), tracks.end(), [&](const TrackStatus& track) {
+        return std::ranges::count(fed_streams, find_stream(track.track_id)) > 0;
+      });
+  // The fed tracks precede the other renditions of their streams, which may not all fit.
+  std::stable_partition(tracks.begin(), others, [&](const TrackStatus& track) {
+    return std::ranges::count(feed.track_ids, track.track_id) > 0;
+  });
+  const auto listed_end = std::min(
+      others,
+      tracks.begin() + std::min(std::ssize(tracks), max_listed_track_count - rotating_track_count));
+  const std::ptrdiff_t other_count = tracks.end() - listed_end;
+  if (other_count <= rotating_track_count) return;
+  std::rotate(listed_end, listed_end + feed.rotation_offset % other_count, tracks.end());
+  feed.rotation_offset += rotating_track_count;
+  tracks.erase(listed_end + rotating_track_count, tracks.end());
+  status.omits_tracks = true;
 }
 
 void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,

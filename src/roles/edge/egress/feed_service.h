@@ -41,7 +41,8 @@ class FeedService {
     std::uint32_t needed_count = 0;
     Reservation supply;
     std::optional<Duration> send_time;
-    TokenBucket repair_bucket{10, 64};  // In chunks.
+    TokenBucket repair_bucket{10, 64};   // In chunks.
+    std::ptrdiff_t rotation_offset = 0;  // Among the tracks that statuses list in turn.
   };
 
   // The tracks of `update` that the edge carries, each once.
@@ -53,8 +54,9 @@ class FeedService {
   // Queues the stripes of `chunk_id` that `feed` has reserved.
   void add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id);
   void send_backfill(TimePoint now, PeerIndex peer, Feed& feed, const FeedExtension& extension);
-  [[nodiscard]] FeedStatus make_status(TimePoint now, const FeedUpdate& update,
+  [[nodiscard]] FeedStatus make_status(TimePoint now, const FeedUpdate& update, Feed& feed,
                                        bool has_room) const;
+  void select_listed_tracks(const FeedUpdate& update, Feed& feed, FeedStatus& status) const;
   void resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
                      const std::vector<TrackFeed>& tracks);
 

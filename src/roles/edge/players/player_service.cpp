@@ -123,7 +123,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
                     .retry_after = waiting_retry_interval,
                     .is_unavailable = true,
                     .track_id = update.track_id,
-                    .catalog = catalog_.get_update(update.catalog_version),
+                    .catalog = send_catalog_pages(peer, update.catalog_version),
                     .stream_error = *refusal};
   if (*refusal == StreamError::ended) add_match_end(update, status);
   if (awaits_catalog)
@@ -292,7 +292,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   EdgeStatus status = sessions_.make_status(now, peer);
   status.echoed_send_time = update.send_time;
   if (session.has_lease()) {
-    status.catalog = catalog_.get_update(update.catalog_version);
+    status.catalog = send_catalog_pages(peer, update.catalog_version);
     add_keys(context_, peer, *session.track, update, status);
   }
   if (session.is_queued()) status.queue_ticket = queue_.make_ticket(session, update);
@@ -501,6 +501,12 @@ bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, Sequ
   return true;
 }
 
+Bytes PlayerService::send_catalog_pages(PeerIndex peer, SequenceNumber peer_version) {
+  for (const CatalogPage& page : catalog_.get_pages(peer_version))
+    context_.send_message(peer, page);
+  return catalog_.get_update(peer_version);
+}
+
 void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   const auto* offered = std::get_if<state::Offered>(&sessions_.get_session(peer).state);
   if (offered != nullptr && is_offer_void(offered->offer, make_join_event(now))) return;
@@ -508,7 +514,8 @@ void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   EdgeStatus status = sessions_.make_status(now, peer);
   const EdgeSession& session = sessions_.get_session(peer);
   // A repeated first join confirms the admission, although no status may have reached the player.
-  if (!session.is_confirmed() || session.is_first_join) status.catalog = catalog_.get_update({});
+  if (!session.is_confirmed() || session.is_first_join)
+    status.catalog = send_catalog_pages(peer, {});
   add_keys(context_, peer, *session.track, {}, status);
   if (!status.lease.empty()) status.match = matches_.find_match(*session.track);
   context_.send_message(peer, status);

@@ -97,6 +97,8 @@ class PlayerService {
   void choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence);
   // Returns false, with no effect, if spare capacity cannot send the chunks from `start` in time.
   [[nodiscard]] bool reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start);
+  // Returns the rest of the catalog, for the status.
+  [[nodiscard]] Bytes send_catalog_pages(PeerIndex peer, SequenceNumber peer_version);
   void announce_status(TimePoint now, PeerIndex peer);
 
   EdgeContext& context_;

@@ -126,6 +126,8 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
       }
     }
     if (is_first_join || is_own_track) handle_status(now, edge, *status, rtt_estimate);
+  } else if (const auto* catalog_page = reception.find_message<CatalogPage>()) {
+    catalog_.add_page(*catalog_page);
   } else if (const auto* page = reception.find_message<SiteListPage>()) {
     sites_.get_site_list().handle_page(now, *page, edge.get_trusted_keys().get_origin_keys());
   } else if (reception.message) {

@@ -1,0 +1,33 @@
+# Many matches in one cluster
+
+## Problem
+
+A Saturday has ten matches at once, and a cluster took 16 tracks in 8 streams. Three messages listed every track, and each had to fit in one datagram.
+
+| Message | With 160 tracks | Now |
+|---|---|---|
+| The signed catalog, in a status | 3.5 KB | Pages of 600 bytes precede the status, which has the last part. A small catalog is unchanged on the wire |
+| `FeedStatus`, three times a second to each fog node | 3.5 KB, or a fifth of a full site's edge | Above 16 tracks: the renditions of the fed streams, and 12 others in turn. A node knows all after 5 s |
+| `OriginStatus::track_ids` | Up to 320 ids | The polled track, and 30 others in turn |
+
+We considered one signed catalog for each stream, so that a viewer gets only its own. But the page's menu needs all names, and every rule that compares catalog versions would need a
+version for each stream. The pages cost 3.5 KB for each viewer and change of the catalog, at the limit.
+
+A track that statuses list in turn has an old position. A node that took its feed would have asked for seconds of backlog, so it starts such a feed at the live chunk.
+
+## Sharing the fog nodes
+
+The scheduler already preferred nodes that have the stream. With ten matches, a Zipf audience of 28 and 60 nodes, a node took 4.5 feeds. The least is 3.3, because each match needs 20 nodes,
+and a node without the preference would approach 10. A real pool has thousands of nodes for each match.
+
+## Changing the match
+
+The page reloaded, which took 1.25 s. Now the module replaces its player and keeps its WebRTC connections, and the new player takes over the account's admission as after a restart.
+We did not move one session between streams: its lease, keys, receipts and playback log all belong to one match, and a new session costs one handshake.
+
+Eighteen changes in Chromium on a busy machine took 72 to 1,035 ms to the first frame, with a median of 590. The target of 500 is missed. Six took under 270 ms, and we suppose that the others waited for a keyframe.
+
+## What still grows
+
+Each edge polls each origin for each track ten times a second, and receives every track. With 300 edges and 40 tracks of 2 Mbps, an origin gets 120,000 polls a second and the leader sends
+24 Gbps. That was not run. One poll for all tracks, and edges that take only watched tracks, would remove it.
