@@ -25,3 +25,6 @@ with the empty name, and was missing from the report.
 
 A pause of the origin for 9 s was an incident of 5.1 s, because it began when the edges gave up the origin. The edges know the age of the viewers' newest
 chunk, so the problem now carries that age, and the incident starts that much earlier.
+
+**Wrong guess.** Only the first poll of an incident set its start. With fog nodes no viewer counted as stalled by then, and the pause was still 6 s long.
+The first poll that knows the age now corrects the start. The pause is then an incident of 8.7 s with all 6 viewers. It starts 1.3 s late, because the poll waits for the paused origin.

@@ -50,8 +50,24 @@ The question: do lending, schedulers' hot spots and the reserve hold when sites 
 mean audience. On 32 hosts of 8 cores, with I from 0 to 31 and T about 60 s ahead:
 
 ```sh
-OPTIONS="scenarios/million.toml --mode sockets --time-dilation 16 --threads 9 --gateway
+OPTIONS="scenarios/million.toml --mode sockets --time-dilation 8 --threads 9 --gateway
          --hosts IP0:7000,...,IP31:7000 --record-dir records"
 fogrelay bench $OPTIONS --host-index I --start-time T
 fogrelay bench $OPTIONS --merge --report million.json   # With all records in one directory.
 ```
+
+The command ran at a small scale on loopback hosts, at cbcf81e0:
+
+| Run | Result |
+|---|---|
+| `--scale 0.007`, 2 hosts, K = 2, no core counts | Valid; 8,339 of 8,400 carried, and 97.0% without a skip. It took 293 s, so the clock was held for half of the time. The swarm took 2.7 ms per viewer-second and 260 KB per home. It broke `fog_stripe_revoked`, as the simulator does from 7 s on |
+| `--scale 0.005`, 4 hosts, K = 2 | Valid, but the servers collapse, also in the simulator. With 0.5% of a site's cores each operation takes 200 times as long, so this says nothing about full sites |
+
+| Estimate for the full size | |
+|---|---|
+| CPU time | 61 million viewer-seconds at 3.3 ms: 56 core-hours |
+| Effective K | 16 at the peak if all 256 cores were busy; about 24 at the 64% of the small run. K = 8 lets the warm-up and the first joins run faster than that |
+| Duration and cores held | 22 minutes and 95 core-hours. Twice that if one host has half the speed, and more if 5,000 players per thread miss the cache more than 1,400 did |
+| Memory per host | 11 GB for the homes, and up to 15 GB with an uneven placement and the servers |
+| Between hosts | 25 TB in all, of which 40% crossed hosts with the small pools. At 20% each host sends 120 MB/s, and a slower network sets the pace |
+| Records | 3 GB, and ten times that if the system collapses. The merge needs about 12 GB and a minute |

@@ -43,7 +43,9 @@ def test_report_shows_a_paused_origin_after_the_servers_have_restarted(start_clu
     wait_until(lambda: operator.run_command("report", check=False).returncode == 0, "the edges")
 
     report = read_report(operator)
-    incident = next(item for item in report["incidents"] if "stream" in item["text"].lower())
+    # The start and the restart of the cluster are shorter incidents.
+    incidents = [item for item in report["incidents"] if item["severity"] == "critical"]
+    incident = max(incidents, key=lambda item: item["duration_s"])
     onset_s = datetime.fromisoformat(incident["start"]).timestamp() - pause_time_s
     assert -1 <= onset_s < 9
     check_strict_limit(onset_s < 2.5, f"the start is {onset_s:.1f} s late")

@@ -96,16 +96,22 @@ bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
           : std::min(latest->end_time_s.value_or(latest->last_time_s), time_s);
   Incident& incident =
       continues ? *latest
-                : incidents_.emplace_back(Incident{
-                      .kind = problem.get_kind(),
-                      .first_title = problem.title,
-                      .start_time_s = std::max(time_s - problem.elapsed_s, earliest_time_s)});
+                : incidents_.emplace_back(Incident{.kind = problem.get_kind(),
+                                                   .first_title = problem.title,
+                                                   .start_time_s = time_s,
+                                                   .earliest_start_time_s = earliest_time_s});
+  const bool has_new_start = problem.elapsed_s > 0 && incident.earliest_start_time_s;
+  if (has_new_start) {
+    incident.start_time_s = std::clamp(time_s - problem.elapsed_s, *incident.earliest_start_time_s,
+                                       incident.start_time_s);
+    incident.earliest_start_time_s.reset();
+  }
   const bool has_resumed = std::exchange(incident.end_time_s, std::nullopt).has_value();
   incident.last_time_s = time_s;
   incident.is_critical |= problem.severity == admin::ProblemSeverity::critical;
   incident.site_ids.insert(problem.site_ids.begin(), problem.site_ids.end());
   incident.max_viewer_count = std::max(incident.max_viewer_count, problem.viewer_count);
-  return !continues || has_resumed;
+  return !continues || has_resumed || has_new_start;
 }
 
 void MatchHistory::remove_old_entries(double time_s) {

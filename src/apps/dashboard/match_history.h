@@ -21,6 +21,8 @@ struct Incident {
   std::optional<double> end_time_s;
   std::set<std::uint32_t> site_ids;
   admin::Figure max_viewer_count;
+  // Set until Problem::elapsed_s has corrected the start: the end of the kind's previous incident.
+  std::optional<double> earliest_start_time_s;
 };
 
 class MatchHistory {

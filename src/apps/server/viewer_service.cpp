@@ -116,6 +116,7 @@ std::string ViewerService::answer_query(const std::map<std::string, std::string>
 void ViewerService::collect_groups(admin::ServerStatus& status) const {
   std::map<std::pair<std::string, std::string>, sessions::GroupFigures> sums;
   for (const auto& [group, figures] : meter_.get_groups()) {
+    if (group.stream_name.empty()) continue;  // No catalog had named the stream yet.
     sessions::GroupFigures& sum = sums[{group.stream_name, std::string{group.get_client_name()}}];
     sum.totals.add_totals(figures.totals);
     sum.playing_count += figures.playing_count;

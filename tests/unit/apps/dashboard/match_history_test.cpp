@@ -31,6 +31,19 @@ TEST(MatchHistoryTest, AnIncidentHasItsTimesAllSitesAndTheMostViewers) {
       "sites": [1, 3], "viewers": 40})"));
 }
 
+TEST(MatchHistoryTest, DatesAnIncidentByTheFirstPollThatKnowsItsAge) {
+  MatchHistory history;
+  Problem problem = create_stall(3, 40);
+  history.add_poll(104, json::object(), {problem});
+  problem.elapsed_s = 6;
+  EXPECT_TRUE(history.add_poll(106, json::object(), {problem}));
+  history.add_poll(109, json::object(), {});
+  problem.elapsed_s = 50;
+  history.add_poll(120, json::object(), {problem});
+  EXPECT_EQ(history.get_incidents().at(0).start_time_s, 100);
+  EXPECT_EQ(history.get_incidents().at(1).start_time_s, 109);  // The two must not overlap.
+}
+
 TEST(MatchHistoryTest, ASampleHasTheWorstValuesOfItsInterval) {
   MatchHistory history;
   history.add_poll(100, {{"playing", 30}, {"waiting", 1}}, {});
