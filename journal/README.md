@@ -119,7 +119,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## The browser player
 
-- [webassembly-player](webassembly-player.md): Compiling the native player to WebAssembly.
+- [webassembly-player](webassembly-player.md): Compiling the native player to WebAssembly. *Replaced in part* by [old-browser-engines](old-browser-engines.md).
+- [old-browser-engines](old-browser-engines.md): The page in Chromium 69 and WebKit, data channels, and a service for Node.js 8.
 - [browser-page](browser-page.md): The division of work between the page and its worker.
 - [browser-transport](browser-transport.md): WebRTC and WebSocket without a signalling server. *Replaced in part* by [dtls-handshake](dtls-handshake.md).
 - [dtls-handshake](dtls-handshake.md): Reducing the CPU time of a browser's handshake and encryption.

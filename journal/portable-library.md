@@ -36,7 +36,8 @@ by side, three times 10 s. The first two are single runs under `perf`. The targe
 | `fogrelay_run_player`, without HLS | 0.81-0.84 |
 
 A wrong guess was that the erasure code matters only in repairs: it took over half of the time. SHA-256 in software now
-has 17% of the samples, the erasure code 7%, AES 7% and Ed25519 8%.
+has 17% of the samples, the erasure code 7%, AES 7% and Ed25519 8%. A [scalar kernel](old-browser-engines.md#the-erasure-kernel)
+of the same speed later replaced the SIMD one, and with it SIMDe, SSSE3 and NEON.
 
 ## Size
 
@@ -60,12 +61,11 @@ The Linux package has 2.4 MB and 1.2 MB of dependencies, so only the portable bu
 
 ## What remains
 
-1. Build with the NDK and Xcode, and run ExoPlayer, AVPlayer and VLC. Add CMake presets and a Swift package. The
-   replacement of sockets that iOS reclaims has never run.
+1. Build with the NDK and Xcode, and run ExoPlayer, AVPlayer and VLC. The CMake presets, the Swift package and the
+   replacement of sockets that iOS reclaims have never run.
 2. SHA-256 and AES with the processors' instructions, as in Mbed TLS 3. It should save about 0.3 points.
 3. Keep one MP4 writer: use `library/local/mp4_fragmenter.cpp` everywhere, and delete the one with FFmpeg. Packagers of two
    versions must then not serve one CDN together, because their bytes differ.
 4. Move `fogrelay_run_player` to the new driver, which would drop the duplicate TCP client and shrink the Linux package.
 5. Move what the page and the library share out of `drivers/wasm` and `apps/wasm_player`.
-6. A libFuzzer target for the loopback server, which has only a seeded test. Tests of named sites, of rendition switches
-   and of E-AC-3 through the URL.
+6. Tests of named sites, of rendition switches and of E-AC-3 through the URL.
