@@ -73,6 +73,7 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
     if (!track->last_sequence.is_set())
       ranges.remove_ranges_before(cue.arrival_time - max_history_age);
     ranges.add_cue(cue.cue, cue.wall_time, cue.arrival_time);
+    track->grid.add_cue(cue.cue, cue.wall_time, cue.arrival_time);
   }
   if (!track->last_sequence.is_set()) {
     const Duration first_age = std::min(chunk.get_view().delay, max_history_age);

@@ -7,6 +7,7 @@ namespace fogrelay::playback {
 namespace {
 
 constexpr std::size_t max_period_count = 64;
+constexpr std::size_t max_splice_point_count = 256;
 // A frame's capture time is that of the chunk which completes it, on an estimate of the origin's
 // clock. It differs from the arrival that the origin measured by at most these.
 constexpr Duration max_capture_lead = 300ms;
@@ -25,6 +26,17 @@ void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
   }
 }
 
+void SegmentGrid::add_cue(const containers::SpliceCue& cue, Duration wall_time,
+                          Duration arrival_time) {
+  if (cue.kind == containers::SpliceCue::Kind::other) return;
+  for (const Duration time :
+       {wall_time, wall_time + containers::to_duration(cue.duration.value_or(0))}) {
+    // Another packager may have passed the splice point of a late cue.
+    if (arrival_time <= time + max_keyframe_skew) splice_times_.insert(time);
+    if (splice_times_.size() > max_splice_point_count) splice_times_.erase(splice_times_.begin());
+  }
+}
+
 void SegmentGrid::truncate_segment() {
   is_segment_open_ = false;
   is_truncated_ = true;
@@ -34,7 +46,7 @@ SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) 
   const std::optional<KeyframePosition> position =
       group.video.is_keyframe ? locate_keyframe(group) : std::nullopt;
   if (position && (!is_segment_open_ || position->period != period_ ||
-                   period_.get_segment_index(position->distance) > segment_->index)) {
+                   get_segment_index(*position) > segment_->index)) {
     is_segment_open_ = start_at_keyframe(group, *position);
   } else if (is_segment_open_ && is_segment_overdue(group.video)) {
     ++segment_->index;
@@ -64,11 +76,23 @@ std::optional<SegmentGrid::KeyframePosition> SegmentGrid::locate_keyframe(
   return std::nullopt;
 }
 
+std::uint64_t SegmentGrid::get_segment_index(const KeyframePosition& position) const {
+  const Duration time = position.get_wall_time();
+  const bool is_early = !position.starts_interval() &&
+                        has_splice_point(time - max_keyframe_skew, time + max_keyframe_skew);
+  return position.period.get_segment_index(position.distance) + (is_early ? 1 : 0);
+}
+
+bool SegmentGrid::has_splice_point(Duration min_wall_time, Duration max_wall_time) const {
+  const auto time = splice_times_.lower_bound(min_wall_time);
+  return time != splice_times_.end() && *time <= max_wall_time;
+}
+
 // Returns false if the track must wait for a later keyframe.
 bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
                                     const KeyframePosition& position) {
   const auto& [period, distance] = position;
-  std::uint64_t index = period.get_segment_index(distance);
+  std::uint64_t index = get_segment_index(position);
   if (segment_ && (!is_truncated_ || period != period_)) {
     // After an outage or a change of format, the index can be one too low or too high. Clients need
     // consecutive ones, and the length of the segment then makes up the difference.
@@ -78,9 +102,10 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
   } else if (segment_ && index <= segment_->index) {
     return false;
   } else {
+    const Duration time = position.get_wall_time();
     is_segment_hidden_ =
-        (distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew ||
-        (!segment_ && is_truncated_);
+        !position.starts_interval() || (!segment_ && is_truncated_) ||
+        has_splice_point(time - segment_interval + max_keyframe_skew, time - max_keyframe_skew);
   }
   is_segment_hidden_ |= keyframe.capture_time < min_wall_time_;
   const containers::VideoFrame& video = keyframe.video;
@@ -92,8 +117,8 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
   segment_ = {.index = index,
               .discontinuity_sequence = period.discontinuity_sequence,
               .time_shift = pts - video.pts,
-              .wall_time_offset = period.wall_time + duration_cast<Duration>(distance) -
-                                  containers::to_duration(pts - composition_offset_)};
+              .wall_time_offset =
+                  position.get_wall_time() - containers::to_duration(pts - composition_offset_)};
   return true;
 }
 

@@ -4,13 +4,15 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "media/containers/timeline/frame_sink.h"
 #include "wire/stream_timeline.h"
 
 namespace fogrelay::playback {
 
-// A segment starts at the first keyframe of its interval, or without one, at the last frame.
+// A segment starts at the first keyframe of its interval, or without one, at the last frame. A
+// keyframe at a splice point inside an interval starts the next interval's segment early.
 inline constexpr Duration grid_target_duration = 2 * segment_interval;
 
 struct SegmentStart {
@@ -26,6 +28,8 @@ class SegmentGrid {
 
   // Ignores the periods that it has.
   void add_periods(const std::vector<TimelinePeriod>& periods);
+  // `wall_time` is the date of the cue's splice point.
+  void add_cue(const containers::SpliceCue& cue, Duration wall_time, Duration arrival_time);
   // Segments that start at a keyframe with an earlier capture time are only counted.
   void hide_segments_before(Duration wall_time) { min_wall_time_ = wall_time; }
   // The next frame is a keyframe that cannot extend the current segment.
@@ -44,15 +48,25 @@ class SegmentGrid {
   struct KeyframePosition {
     TimelinePeriod period;
     Ticks distance;
+
+    [[nodiscard]] Duration get_wall_time() const {
+      return period.wall_time + duration_cast<Duration>(distance);
+    }
+    [[nodiscard]] bool starts_interval() const {
+      return (distance + max_keyframe_skew) % segment_interval <= 2 * max_keyframe_skew;
+    }
   };
 
   [[nodiscard]] std::optional<KeyframePosition> locate_keyframe(
       const containers::FrameGroup& keyframe) const;
+  [[nodiscard]] std::uint64_t get_segment_index(const KeyframePosition& position) const;
+  [[nodiscard]] bool has_splice_point(Duration min_wall_time, Duration max_wall_time) const;
   [[nodiscard]] bool start_at_keyframe(const containers::FrameGroup& keyframe,
                                        const KeyframePosition& position);
   [[nodiscard]] bool is_segment_overdue(const containers::VideoFrame& frame) const;
 
   std::deque<TimelinePeriod> periods_;  // Oldest first.
+  std::set<Duration> splice_times_;
   std::optional<SegmentStart> segment_;
   TimelinePeriod period_;  // Of `segment_`.
   bool is_segment_open_ = false;

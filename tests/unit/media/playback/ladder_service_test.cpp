@@ -869,6 +869,36 @@ TEST_P(LadderServiceTest, ACueOfSeveralRecordsOutlastsARestart) {
               testing::AllOf(HasSubstr("SCTE35-OUT"), HasSubstr(std::string(3000, '0'))));
 }
 
+// The second packager loses the chunks at the splice point.
+TEST_P(LadderServiceTest, AKeyframeAtASplicePointStartsASegmentInEveryPackager) {
+  keyframe_interval = 50;
+  for (Encoder& encoder : encoders) {
+    encoder.has_splice_stream = true;
+    encoder.lag_frame_count = 0;
+  }
+  start_packager();
+  run_for(8s);
+  for (int distance = 5; distance < keyframe_interval; distance += 8) {
+    while (frame_index % keyframe_interval != distance) run_for(40ms);
+    const std::int64_t splice_frame_index = frame_index;
+    for (Encoder& encoder : encoders) {
+      encoder.scene_cut_interval = frame_index;
+      (distance % 16 == 5 ? encoder.starts_break : encoder.ends_break) = true;
+    }
+    isolate_packager(400ms, GetParam() * 200ms + 40ms);
+    run_for(8s);
+    expect_aligned_renditions();
+    std::vector<std::int64_t> frame_counts;
+    const auto positions = read_positions("0/");
+    for (auto next = std::next(positions.begin()); next != positions.end(); ++next)
+      frame_counts.push_back(
+          static_cast<std::int64_t>(next->second.dts - std::prev(next)->second.dts) / frame_ticks);
+    const std::array<std::int64_t, 2> expected_counts{distance, (2 * keyframe_interval) - distance};
+    EXPECT_FALSE(std::ranges::search(frame_counts, expected_counts).empty()) << splice_frame_index;
+    EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty()) << splice_frame_index;
+  }
+}
+
 TEST_P(LadderServiceTest, TheNextMatchListsNoBreakOfThePreviousOne) {
   restart_packager_in_break(0s);
   set_match(2);
