@@ -115,7 +115,9 @@ def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
             assert viewer.get_statistics()["continuedCount"] == 1
             wait_until(lambda: viewer.check_objects() == 1, "the response's hash")
 
-        viewer.open_page(0, cdnUrl=cdn.url)
+        viewer.open_page(0, cdnUrl=cdn.url, stream="other")
+        viewer.wait_for_state("waiting")
+        viewer.execute_script("window.gateway.selectStream('main')")
         path = start_live_download(viewer)
         get_result(viewer)
         start_download(viewer, path, {"Range": "bytes=10-19"})

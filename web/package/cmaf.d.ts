@@ -10,7 +10,10 @@ export interface GatewayOptions extends SessionOptions {
   cdnUrl: string | URL | null;
   /** A host with the same paths, for when the first one fails. */
   backupCdnUrl?: string | URL;
-  /** The CDN takes over after this time without a chunk, plus a part of `cdn_spread_ms`. 500 to 20000, default 1000. */
+  /**
+   * The CDN takes over after this time without a chunk, plus a part of `cdn_spread_ms`, or earlier if the player's
+   * buffer is about to run out. From 500 to 20000, and 1000 by default.
+   */
   cdnTimeoutMs?: number;
 }
 
@@ -81,6 +84,8 @@ export class FogrelayGateway extends EventTarget {
   getManifestUrl(): string | null;
   /** The cluster's streams, of which the first is the default. Empty until an edge has answered. */
   getStreams(): Stream[];
+  /** Changes to another match on the same CDN, and keeps the admission. Then load its manifest in the player. */
+  selectStream(stream: string): void;
   /** For a quality menu, instead of the player's own selection. 0 removes the ceiling. */
   setMaxBitrate(maxBitrateKbps: number): void;
   /** Calls `getToken` now, as after a new sign-in. */

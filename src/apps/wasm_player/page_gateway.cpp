@@ -7,6 +7,11 @@
 namespace fogrelay::wasm_player {
 namespace {
 
+// A track has a chunk every 200 ms, so a shorter silence is no fault.
+constexpr Duration min_silence_duration = 400ms;
+// For a playlist and a part from the CDN, and for the decoder.
+constexpr Duration underrun_margin = 800ms;
+
 // The page ignores the messages of a request that it has aborted.
 class PageResponder final : public http::HttpResponder,
                             public http::HttpStream,
@@ -51,7 +56,13 @@ class PageResponder final : public http::HttpResponder,
 
 }  // namespace
 
-void PageGateway::handle_request(TimePoint now, const nlohmann::json& message) {
+void PageGateway::handle_page_message(TimePoint now, const nlohmann::json& message) {
+  if (message.at("type") == "bufferLevel") {
+    const nlohmann::json& seconds = message.at("seconds");
+    underrun_time_ =
+        seconds.is_null() ? infinite_future : now + from_seconds(seconds.get<double>());
+    return;
+  }
   http::HttpRequest request{.method = "GET", .target = message.at("target")};
   for (const auto& [name, value] : message.at("query").items()) request.query[name] = value;
   request.headers["range"] = message.at("range");
@@ -67,17 +78,27 @@ void PageGateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
 }
 
 void PageGateway::handle_notice(TimePoint now, PlayerNotice notice) {
-  if (notice == PlayerNotice::gap) handle_gap();
-  if (notice != PlayerNotice::waiting && notice != PlayerNotice::ended) return;
-  track_id_.reset();
-  post_source();
-  gateway_.handle_departure(now);
+  const bool has_left = notice == PlayerNotice::waiting || notice == PlayerNotice::ended;
+  if (has_left || notice == PlayerNotice::gap) handle_gap();
+  if (has_left) leave_to_cdn(now);
 }
 
 void PageGateway::handle_timeout(TimePoint now) {
-  if (now - chunk_time_ >= cdn_timeout_) track_id_.reset();
-  post_source();
+  now >= get_next_timeout() ? leave_to_cdn(now) : post_source();
   gateway_.handle_timeout(now);
+}
+
+TimePoint PageGateway::get_next_timeout() const {
+  if (!track_id_) return infinite_future;
+  return std::clamp(underrun_time_ - underrun_margin,
+                    chunk_time_ + std::max(min_silence_duration, cdn_delay_),
+                    chunk_time_ + std::max(min_silence_duration, cdn_timeout_ + cdn_delay_));
+}
+
+void PageGateway::leave_to_cdn(TimePoint now) {
+  track_id_.reset();
+  post_source();
+  gateway_.handle_silence(now);
 }
 
 // The page has the bytes of `prefix`, and compares them with the CDN's.

@@ -28,9 +28,11 @@ class PageOutput final : public PlayerOutput {
   // Outputs MPEG-TS instead of segments. Call it before the first chunk.
   void select_transport_stream() { cursor_.emplace(); }
   // Outputs a CMAF stream's objects on request instead of segments. Call it before the first chunk.
-  void select_gateway(Duration cdn_timeout) { gateway_.emplace(now_, cdn_timeout); }
-  void handle_request(const nlohmann::json& message) {
-    if (gateway_) gateway_->handle_request(now_, message);
+  void select_gateway(Duration cdn_timeout, Duration cdn_delay) {
+    gateway_.emplace(now_, cdn_timeout, cdn_delay);
+  }
+  void handle_gateway_message(const nlohmann::json& message) {
+    if (gateway_) gateway_->handle_page_message(now_, message);
   }
   void restart_output();                        // At the next keyframe.
   void set_time(TimePoint now) { now_ = now; }  // For all following calls.

@@ -100,7 +100,7 @@ void PageSession::start_player(std::shared_ptr<const ClusterInfo> cluster) {
                                     Random{generate_system_seed()}.generate_fraction());
   output_->set_cdn_fallback(fallback);
   if (const double timeout_ms = options.value("cdnTimeoutMs", 0.0); timeout_ms > 0)
-    output_->select_gateway(from_seconds(timeout_ms / 1000) + fallback.delay);
+    output_->select_gateway(from_seconds(timeout_ms / 1000), fallback.delay);
   config.max_rate = read_max_rate(options);
   config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));
@@ -151,8 +151,8 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     player_->set_excluded_tracks(read_excluded_tracks(message));
   } else if (type == "selectAudio") {
     output_->get_segment_writer().select_audio_track(message.at("index"));
-  } else if (type == "request") {
-    output_->handle_request(message);
+  } else if (type == "request" || type == "bufferLevel") {
+    output_->handle_gateway_message(message);
   } else if (type == "restartMedia") {
     output_->restart_output();
   }

@@ -37,8 +37,7 @@ void Gateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
   advance_requests(now);
 }
 
-void Gateway::handle_departure(TimePoint now) {
-  store_.handle_gap();
+void Gateway::handle_silence(TimePoint now) {
   store_.handle_silence();
   advance_requests(now);
 }

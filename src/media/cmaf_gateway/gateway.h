@@ -27,8 +27,8 @@ class Gateway {
                       std::shared_ptr<http::HttpResponder> responder);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_gap() { store_.handle_gap(); }
-  void handle_departure(TimePoint now);  // The player waits, so no chunks are to come.
-  void handle_timeout(TimePoint now);    // Call it several times a second.
+  void handle_silence(TimePoint now);  // No chunk is expected in time, so the CDN takes over.
+  void handle_timeout(TimePoint now);  // Call it several times a second.
 
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
   [[nodiscard]] const cmaf::SourceDescription& get_source() const { return store_.get_source(); }

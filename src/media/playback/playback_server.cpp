@@ -60,7 +60,8 @@ void PlaybackServer::report_gap() {
 }
 
 void PlaybackServer::report_departure() {
-  server_.post([this] { gateway_.handle_departure(posix::get_monotonic_time()); });
+  report_gap();
+  server_.post([this] { gateway_.handle_silence(posix::get_monotonic_time()); });
 }
 
 void PlaybackServer::count_chunk(const PlayedChunk& chunk) {

@@ -76,13 +76,13 @@ TEST_F(PageOutputTest, CmafStreamIsAnError) {
 }
 
 TEST_F(PageOutputTest, MpegTsStreamIsAnErrorForAGateway) {
-  output.select_gateway(1s);
+  output.select_gateway(1s, 0s);
   play_frames(0, 0);
   EXPECT_NE(get_last_message().dump().find("this is an MPEG-TS stream"), std::string::npos);
 }
 
 TEST_F(PageOutputTest, GatewayLeavesAPlaylistReloadToTheCdnOnceThePlayerWaits) {
-  output.select_gateway(1s);
+  output.select_gateway(1s, 0s);
   const Bytes document = cmaf::encode_document({"/a.m3u8", "#EXTM3U", {.sequence = 5}}, "");
   Bytes payload;
   append_object_record(payload, {.kind = RecordKind::document,
@@ -91,8 +91,11 @@ TEST_F(PageOutputTest, GatewayLeavesAPlaylistReloadToTheCdnOnceThePlayerWaits) {
                                  .is_last = true});
   output.play_chunk({.payload = payload, .format = TrackFormat::cmaf});
   EXPECT_EQ(output.get_next_timeout(), TimePoint{} + 1s);
-  output.handle_request(
-      {{"id", 7}, {"target", "/a.m3u8?_HLS_msn=6"}, {"query", {{"_HLS_msn", "6"}}}, {"range", ""}});
+  output.handle_gateway_message({{"type", "request"},
+                                 {"id", 7},
+                                 {"target", "/a.m3u8?_HLS_msn=6"},
+                                 {"query", {{"_HLS_msn", "6"}}},
+                                 {"range", ""}});
   const auto count_answers = [] {
     return std::ranges::count(get_messages(),
                               nlohmann::json{{"type", "responseMissing"}, {"id", 7}});
@@ -100,6 +103,19 @@ TEST_F(PageOutputTest, GatewayLeavesAPlaylistReloadToTheCdnOnceThePlayerWaits) {
   EXPECT_EQ(count_answers(), 0);
   output.report_notice(PlayerNotice::waiting, "");
   EXPECT_EQ(count_answers(), 1);
+}
+
+TEST_F(PageOutputTest, GatewayFallsBackBeforeTheBufferRunsOutButNotBeforeItsDelay) {
+  output.select_gateway(1s, 750ms);
+  output.play_chunk({.format = TrackFormat::cmaf});
+  const auto get_timeout = [&](const nlohmann::json& seconds) {
+    output.handle_gateway_message({{"type", "bufferLevel"}, {"seconds", seconds}});
+    return output.get_next_timeout().time_since_epoch();
+  };
+  EXPECT_EQ(get_timeout(30), 1750ms);
+  EXPECT_EQ(get_timeout(2), 1200ms);
+  EXPECT_EQ(get_timeout(0), 750ms);
+  EXPECT_EQ(get_timeout(nullptr), 1750ms);
 }
 
 }  // namespace

@@ -31,6 +31,15 @@ function parseOrigin(name, url) {
   return new URL(url).origin;
 }
 
+/**
+ * Returns null unless `media` consumes its buffer.
+ * @param {HTMLMediaElement | null | undefined} media
+ */
+function getBufferSeconds(media) {
+  if (!media || media.paused || media.buffered.length === 0) return null;
+  return Math.max(0, media.buffered.end(media.buffered.length - 1) - media.currentTime);
+}
+
 /** @implements {Omit<api.FogrelayGateway, keyof EventTarget>} */
 export class FogrelayGateway extends EventTarget {
   /** @type {api.GatewayState} */
@@ -39,6 +48,7 @@ export class FogrelayGateway extends EventTarget {
   #hosts;
   #origin;
   #maxBitrateKbps;
+  #outputOptions;
   #source = UNKNOWN_SOURCE;
   #cdnMaxBitrateKbps = 0;
   /** @type {number[]} */
@@ -47,6 +57,8 @@ export class FogrelayGateway extends EventTarget {
   #streams = [];
   /** @type {VideoSelection | undefined} */
   #selection;
+  /** @type {PlayerAdapter | undefined} */
+  #adapter;
   /** @type {Map<number, ObjectExchange>} Those that wait for the module. */
   #exchanges = new Map();
   #lastRequestId = 0;
@@ -68,9 +80,9 @@ export class FogrelayGateway extends EventTarget {
     this.#hosts = new CdnHosts(origins);
     this.#origin = origins[0] ?? location.origin;
     this.#maxBitrateKbps = options.maxBitrateKbps;
-    const outputOptions = { stream: options.stream, cdnTimeoutMs, audioCodecs: [], usesRawMpegAudio: false };
+    this.#outputOptions = { stream: options.stream, cdnTimeoutMs, audioCodecs: [], usesRawMpegAudio: false };
     this.#session = new ModuleSession(options, {
-      getOutputOptions: () => ({ ...outputOptions, ...this.#getLimits() }),
+      getOutputOptions: () => ({ ...this.#outputOptions, ...this.#getLimits() }),
       handleStart: () => {},
       handleMessage: (message) => this.#handleMessage(message),
       handleLoadFailure: ({ name, detail }) => this.#setState(name === "denied" ? name : "connecting", detail),
@@ -140,6 +152,17 @@ export class FogrelayGateway extends EventTarget {
     return this.#source.manifestPath ? this.#origin + this.#source.manifestPath : null;
   }
 
+  /** @param {string} stream */
+  selectStream(stream) {
+    checkArgument(typeof stream === "string", `stream must be a string, not ${stream}`);
+    if (stream === this.#outputOptions.stream || this.#state.name === "failed") return;
+    this.#outputOptions.stream = stream;
+    this.#source = UNKNOWN_SOURCE;
+    this.#excludedTrackIds = [];
+    this.#leaveToCdn("connecting", "");
+    this.#session.postMessage({ type: "setStream", ...this.#outputOptions, ...this.#getLimits() });
+  }
+
   getStreams() {
     return this.#streams.map(({ name, renditions }) => ({ name, renditions: renditions.map((item) => ({ ...item })) }));
   }
@@ -163,7 +186,8 @@ export class FogrelayGateway extends EventTarget {
   /** @param {() => PlayerAdapter} connectPlayer */
   #attachPlayer(connectPlayer) {
     checkArgument(!this.#selection, "this gateway already has a player; create a gateway for each one");
-    this.#selection = new VideoSelection(connectPlayer());
+    this.#adapter = connectPlayer();
+    this.#selection = new VideoSelection(this.#adapter);
   }
 
   #getLimits() {
@@ -181,6 +205,8 @@ export class FogrelayGateway extends EventTarget {
         if (message.type === "responseMissing") this.#exchanges.delete(message.id);
         return exchange?.handleMessage(message);
       }
+      case "streamChanged":
+        return void (this.#source = UNKNOWN_SOURCE);
       case "source":
         this.#source = message;
         return this.#updatePlayer();
@@ -211,6 +237,7 @@ export class FogrelayGateway extends EventTarget {
       this.dispatchEvent(new CustomEvent("streams", { detail: { streams: this.getStreams() } }));
     }
     this.#updatePlayer();
+    this.#session.postMessage({ type: "bufferLevel", seconds: getBufferSeconds(this.#adapter?.getMedia()) });
     const idleName = interruption || this.#counters.playedCount > 0 ? "interrupted" : "connecting";
     const isDelivering = this.#source.manifestPath !== "" && this.#source.trackId !== null;
     this.#setState(STATE_NAMES[interruptionCause] ?? (isDelivering ? "delivering" : idleName), interruption);

@@ -88,6 +88,7 @@ export function connectDash(gateway, player) {
   const updateAbrSettings = (/** @type {object} */ abr) => player.updateSettings({ streaming: { abr } });
   const getAbrSettings = () => player.getSettings().streaming.abr;
   return {
+    getMedia: () => (player.isReady() ? player.getVideoElement() : null),
     listVideos: () => {
       if (!player.isReady() || !player.getActiveStream()) return [];
       /** @type {{id: string}[]} */

@@ -142,6 +142,7 @@ export function connectHls(gateway, hls) {
   /** @type {() => any[]} In order of bitrate. */
   const listLevels = () => hls.levels;
   return {
+    getMedia: () => hls.media,
     listVideos: () =>
       listLevels().map((level, index) => ({
         names: level.url,

@@ -103,6 +103,7 @@ export function connectShaka(gateway, player, shaka) {
   const getManifestUrl = () => new URL(player.getAssetUri(), location.href);
   let isAdaptive = true;
   return {
+    getMedia: () => player.getMediaElement(),
     listVideos: () => {
       /** @type {any[]} */
       const tracks = player.getVariantTracks();

@@ -10,6 +10,7 @@
 
 /**
  * @typedef {object} PlayerAdapter
+ * @property {() => HTMLMediaElement | null} getMedia
  * @property {() => Video[]} listVideos Those that the player can play.
  * @property {() => void} releaseVideo Turns the player's own adaptation on again.
  * @property {(bitrateKbps: number) => () => void} limitBitrate The result removes the limit.
