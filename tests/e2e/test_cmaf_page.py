@@ -47,6 +47,7 @@ def test_page_detects_the_format_and_continues_from_the_cdn(internet):
         viewer.get(url)
         viewer.wait_for_state("playing")
         assert sorted(viewer.list_options("audio")) == ["Audio: English", "Audio: German"]
+        assert viewer.list_options("match") == ["Main"]
         viewer.wait_until_cdn_is_unused()
         kill_servers(broadcast.cluster)
         viewer.wait_for_state("overflow")

@@ -115,8 +115,8 @@ export interface PlayerEventDetails {
   rendition: { trackId: number; bitrateKbps: number; reason: string };
   /** Such as "waiting", "admitted" or "tcp_fallback". */
   notice: { name: string; detail: string; message: string };
-  /** An ISO 639-2 code, or an empty text, for each audio track. */
-  audiotracks: { languages: string[] };
+  /** An ISO 639-2 code, or an empty text, for each audio track, and the tracks with audio description. */
+  audiotracks: { languages: string[]; descriptionIndices: number[] };
   /** The result of getStreams() has changed. */
   streams: { streams: Stream[] };
   cue: Cue;

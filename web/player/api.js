@@ -19,6 +19,7 @@ const REQUEST_TIMEOUT_MS = 2500;
  * @property {boolean} needs_transcoding
  * @property {boolean} has_open_gop
  * @property {string[]} audio_languages
+ * @property {number[]} audio_description_indices
  * @property {string[]} caption_channels
  *
  * @typedef {Record<string, {origin_time_ms: number, text: string}[]>} Captions By channel name.

@@ -3,15 +3,19 @@
 // Before Chromium 81, the menu shows the codes.
 const languageNames = Intl.DisplayNames && new Intl.DisplayNames(["en"], { type: "language" });
 
+const DESCRIPTION_SUFFIX = "-description";
+
 /**
- * @param {string} language An ISO 639 code, or empty.
+ * @param {string} key The language's ISO 639 code or an empty text, and DESCRIPTION_SUFFIX if it applies.
  * @param {number} index
- * @param {string[]} languages
+ * @param {string[]} keys
  */
-function formatTrackName(language, index, languages) {
-  if (!/^[a-z]{2,3}$/i.test(language) || language === "und") return `track ${index + 1}`;
-  const isUnique = languages.indexOf(language) === languages.lastIndexOf(language);
-  return (languageNames?.of(language) ?? language) + (isUnique ? "" : ` (track ${index + 1})`);
+function formatTrackName(key, index, keys) {
+  const language = key.replace(DESCRIPTION_SUFFIX, "");
+  const label = language === key ? "" : ", audio description";
+  if (!/^[a-z]{2,3}$/i.test(language) || language === "und") return `track ${index + 1}${label}`;
+  const isUnique = keys.indexOf(key) === keys.lastIndexOf(key);
+  return (languageNames?.of(language) ?? language) + label + (isUnique ? "" : ` (track ${index + 1})`);
 }
 
 export class AudioMenu {
@@ -44,9 +48,11 @@ export class AudioMenu {
 
   /**
    * The viewer's language stays selected when its track moves, or disappears and returns.
-   * @param {string[]} languages One for each track of the stream.
+   * @param {import("./audio_tracks.js").AudioTracks} tracks
    */
-  setLanguages(languages) {
+  setTracks({ languages: codes, descriptionIndices }) {
+    // Audio description counts as a language of its own.
+    const languages = codes.map((code, index) => code + (descriptionIndices.includes(index) ? DESCRIPTION_SUFFIX : ""));
     if (JSON.stringify(languages) === JSON.stringify(this.#languages)) return;
     this.#languages = languages;
     const menu = this.#menu;

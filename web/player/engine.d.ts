@@ -18,7 +18,7 @@ export interface Engine {
   followLivePosition(hasOpenGop: boolean): void;
   // When the current picture reached the origin, in Unix milliseconds of fogrelay play's clock.
   getOriginTime(): number | undefined;
-  getLanguages?(): string[] | undefined;
+  getAudioTracks?(): import("./audio_tracks.js").AudioTracks | undefined;
   stopLoading(): void;
   destroy(): void;
 }

@@ -1,5 +1,6 @@
 // Low-Latency HLS, through hls.js or the browser itself.
 /* global Hls */
+import { describeHlsAudio } from "./audio_tracks.js";
 import { Cta608Parser } from "../vendor/cml-608.js";
 import { CaptionTracks } from "./caption_tracks.js";
 import { CdnCredentials } from "./cdn_source.js";
@@ -133,11 +134,9 @@ export class HlsEngine {
     player.attachMedia(video);
   }
 
-  /** @returns {string[] | undefined} Undefined until a multivariant playlist has listed audio tracks. */
-  getLanguages() {
-    /** @type {{lang?: string}[]} */
-    const tracks = this.#player.audioTracks;
-    return tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : undefined;
+  /** Returns undefined until a multivariant playlist has listed audio tracks. */
+  getAudioTracks() {
+    return describeHlsAudio(this.#player.audioTracks);
   }
 
   /** @param {boolean} hasOpenGop Of the media of fogrelay play. */

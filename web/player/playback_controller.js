@@ -26,8 +26,8 @@ export class PlaybackController {
   transcodingCause = "";
   /** Why the browser cannot play the transcoded video either. */
   mediaError = "";
-  /** @type {string[] | undefined} One for each audio track, if the overflow has several. */
-  overflowLanguages;
+  /** @type {import("./audio_tracks.js").AudioTracks | undefined} Set if the overflow has several. */
+  overflowAudioTracks;
   #video;
   #format;
   /** @type {Engine | undefined} */
@@ -136,8 +136,8 @@ export class PlaybackController {
     }
     this.#overflowUrl = overflowUrl;
     this.#maxBitrateKbps = combineLimits(status.max_bitrate_kbps, status.cdn_max_bitrate_kbps);
-    const languages = this.#engine?.getLanguages?.() ?? this.overflowLanguages;
-    this.overflowLanguages = this.hasOverflowSource ? languages : undefined;
+    const audioTracks = this.#engine?.getAudioTracks?.() ?? this.overflowAudioTracks;
+    this.overflowAudioTracks = this.hasOverflowSource ? audioTracks : undefined;
     const playsOverflow = this.#overflowUrl && !this.#needsRestart;
     if (playsOverflow && this.#overflowMonitor.detectStop(this.#video, this.isPausedByViewer)) {
       this.#handleFailure({ kind: "interrupted", detail: "the overflow has stopped" });

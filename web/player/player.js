@@ -23,7 +23,8 @@ async function pollStatus() {
   status = await fetchStatus();
   setTimeout(pollStatus, STATUS_INTERVAL_MS);
   if (status) {
-    audioMenu.setLanguages(playback.overflowLanguages ?? status.audio_languages);
+    const ownTracks = { languages: status.audio_languages, descriptionIndices: status.audio_description_indices };
+    audioMenu.setTracks(playback.overflowAudioTracks ?? ownTracks);
     const hasAudio = status.audio_languages.length > 0 || status.overflow_url !== "";
     document.body.classList.toggle("has-audio", hasAudio);
     captionDisplay.addChannels(status.caption_channels);

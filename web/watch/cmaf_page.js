@@ -61,8 +61,7 @@ class CmafPlayer extends EventTarget {
   #progressTime = -Infinity;
   #mediaTime = 0;
   #isPaused = false;
-  /** @type {string[]} */
-  #languages = [];
+  #audioTracksText = "";
   #audioIndex = 0;
   /** @type {api.PlayerState | undefined} */
   #errorState;
@@ -98,6 +97,15 @@ class CmafPlayer extends EventTarget {
     const delaySeconds = this.#state.name === "playing" ? this.#engine.getStats().liveLatency : NaN;
     const delayMs = Number.isFinite(delaySeconds) ? 1000 * delaySeconds : null;
     return { ...this.#counters.getValues(), ...this.#gateway.getStatistics(), delayMs };
+  }
+
+  getStreamName() {
+    return this.#streamName || (this.#gateway.getStreams()[0]?.name ?? "");
+  }
+
+  /** The page's URL already names the stream, which has its own entry in cmaf.json. */
+  selectStream() {
+    location.reload();
   }
 
   getRenditions() {
@@ -144,7 +152,7 @@ class CmafPlayer extends EventTarget {
     const isStopped = now - Math.max(this.#loadTime, this.#progressTime) > RELOAD_TIMEOUT_MS;
     if (this.#isPaused || document.hidden) this.#loadTime = this.#loadTime === -Infinity ? -Infinity : now;
     else if (url && isStopped && !this.#isLoading) this.#loadManifest(url);
-    this.#updateLanguages();
+    this.#updateAudioTracks();
     const state = this.#deriveState(now - this.#progressTime < PROGRESS_TIMEOUT_MS);
     if (JSON.stringify(state) === JSON.stringify(this.#state)) return;
     this.#state = state;
@@ -169,13 +177,16 @@ class CmafPlayer extends EventTarget {
     this.#video.play().catch((error) => (this.#isPaused ||= error.name === "NotAllowedError"));
   }
 
-  #updateLanguages() {
-    /** @type {{language: string}[]} */
+  #updateAudioTracks() {
+    /** @type {{language: string, roles: string[], accessibilityPurpose: string | null}[]} */
     const tracks = this.#engine.getAudioTracks();
-    const languages = tracks.map(({ language }) => language);
-    if (languages.length === 0 || String(languages) === String(this.#languages)) return;
-    this.#languages = languages;
-    this.#emitEvent("audiotracks", { languages });
+    const descriptionIndices = tracks.flatMap(({ roles, accessibilityPurpose }, index) =>
+      roles.includes("description") || accessibilityPurpose === "visually impaired" ? index : [],
+    );
+    const detail = { languages: tracks.map(({ language }) => language), descriptionIndices };
+    if (tracks.length === 0 || JSON.stringify(detail) === this.#audioTracksText) return;
+    this.#audioTracksText = JSON.stringify(detail);
+    this.#emitEvent("audiotracks", detail);
   }
 
   /** @param {any} error */

@@ -107,7 +107,7 @@ export function connectQualityMenu(player, maxBitrateKbps) {
 export function connectTrackMenus(player, video) {
   const audioMenu = new AudioMenu(getMenu("audio"), (index) => player.selectAudioTrack(index), readLanguage());
   getMenu("audio").addEventListener("change", () => storeLanguage(audioMenu.preferredLanguage));
-  player.addEventListener("audiotracks", ({ detail }) => audioMenu.setLanguages(detail.languages));
+  player.addEventListener("audiotracks", ({ detail }) => audioMenu.setTracks(detail));
   connectCaptionMenu(video, getMenu("captions"));
   getElement("unmute").onclick = () => (video.muted = false);
   video.onvolumechange = () => (getElement("unmute").hidden = !video.muted);

@@ -146,7 +146,8 @@ nlohmann::json PageOutput::describe_status() const {
           {"isIntraRefresh", frame_source_.is_intra_refresh()},
           {"unplayableAudio", find_unplayable_audio()},
           {"hasPlayableStream", has_playable_stream()},
-          {"audioLanguages", languages}};
+          {"audioLanguages", languages},
+          {"descriptionIndices", segment_writer_.get_tracks().list_description_indices()}};
 }
 
 std::string PageOutput::find_unplayable_video() const {

@@ -61,7 +61,8 @@ void AacInserter::append_pmt() {
   const containers::ProgramTracker::Table& pmt = demuxer_.get_tracker().get_pmt();
   Bytes section = input_pmt_ = pmt.section;
   for (const AddedStream& stream : added_streams_) {
-    section = containers::add_aac_stream(section, stream.pid, stream.source.language);
+    section = containers::add_aac_stream(section, stream.pid, stream.source.language,
+                                         stream.source.is_description);
   }
   std::uint8_t& counter = continuity_counters_[pmt.pid];
   counter += containers::count_section_packets(section);

@@ -30,8 +30,7 @@ export class FogrelayPlayer extends EventTarget {
   /** @type {api.Stream[]} */
   #streams = [];
   #audioIndex = 0;
-  /** @type {string[]} */
-  #languages = [];
+  #audioTracksText = JSON.stringify({ languages: [], descriptionIndices: [] });
   /** @type {Status | undefined} */
   #status;
   /** @type {number | null} */
@@ -200,10 +199,11 @@ export class FogrelayPlayer extends EventTarget {
       this.#media.setOverflowUrls(status.overflowUrls);
     }
     this.#media.checkProgress(this.#getSelection(status.cdnMaxBitrateKbps));
-    const languages = this.#media.overflowLanguages ?? status.audioLanguages;
-    if (JSON.stringify(languages) !== JSON.stringify(this.#languages)) {
-      this.#languages = [...languages];
-      this.#emitEvent("audiotracks", { languages });
+    const { audioLanguages: languages, descriptionIndices } = status;
+    const audioTracks = this.#media.overflowAudioTracks ?? { languages, descriptionIndices };
+    if (JSON.stringify(audioTracks) !== this.#audioTracksText) {
+      this.#audioTracksText = JSON.stringify(audioTracks);
+      this.#emitEvent("audiotracks", JSON.parse(this.#audioTracksText));
     }
     // Between two matches the module has no catalog.
     if (status.streams.length > 0 && JSON.stringify(status.streams) !== JSON.stringify(this.#streams)) {

@@ -6,6 +6,7 @@ import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
 import { StallDetector } from "./stall_detector.js";
 
+/** @import {AudioTracks} from "../../player/audio_tracks.js" */
 /** @import {CaptionTracks} from "../../player/caption_tracks.js" */
 /** @import {Segment} from "./messages.js" */
 /** @import {Selection} from "./overflow_playback.js" */
@@ -21,8 +22,8 @@ export class MediaElement {
   unsupportedCodecs = "";
   /** Since playback last advanced. */
   decodingErrorCount = 0;
-  /** @type {string[] | undefined} Set from the overflow's first playlist to the player's own video. */
-  overflowLanguages;
+  /** @type {AudioTracks | undefined} Set from the overflow's first playlist to the player's own video. */
+  overflowAudioTracks;
   #video;
   #captions;
   #originalPoster;
@@ -170,7 +171,7 @@ export class MediaElement {
     }
     if (!this.#overflow) {
       this.#overflowUrl = "";
-      this.overflowLanguages = undefined;
+      this.overflowAudioTracks = undefined;
     }
     this.#buffer?.appendSegment(segment);
     if (this.#buffer && !mimeType) this.#detectStall(segment.timeSeconds);
@@ -191,7 +192,7 @@ export class MediaElement {
 
   #checkOverflow() {
     if (!this.#overflow) return;
-    this.overflowLanguages = this.#overflow.languages ?? this.overflowLanguages;
+    this.overflowAudioTracks = this.#overflow.audioTracks ?? this.overflowAudioTracks;
     this.#overflow.followLivePosition();
     if (this.#overflowMonitor.detectStop(this.#video, this.isPaused)) this.#handleFailure();
   }

@@ -20,6 +20,8 @@ export type PageMessage =
   | ({ type: "start"; cluster: string; token: string; isEdgeOnly: boolean } & OutputOptions)
   // `target` is the path with the query, and `range` is the header or an empty text.
   | { type: "request"; id: number; target: string; query: Record<string, string>; range: string }
+  // The media that the player has ahead. Null if it does not play.
+  | { type: "bufferLevel"; seconds: number | null }
   | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "setToken"; token: string }
@@ -75,6 +77,7 @@ export interface Status {
   // The program has video, or audio that the browser decodes.
   hasPlayableStream: boolean;
   audioLanguages: string[];
+  descriptionIndices: number[];
   streams: Stream[];
   // A site has a host name for which the cluster description has no address.
   hasUnknownHost: boolean;

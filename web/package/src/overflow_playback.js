@@ -1,4 +1,5 @@
 // Plays the operator's overflow URL, a Low-Latency HLS playlist, while the viewer waits.
+import { describeHlsAudio } from "../../player/audio_tracks.js";
 import { CdnCredentials } from "../../player/cdn_source.js";
 import { createHlsPlayer, limitBitrate } from "../../player/hls_player.js";
 import { OverflowCaptions } from "../../player/overflow_captions.js";
@@ -37,8 +38,8 @@ function removeAudioVariants(playlist) {
 }
 
 export class OverflowPlayback {
-  /** @type {string[] | undefined} One for each audio track, once a playlist has loaded. */
-  languages;
+  /** @type {import("../../player/audio_tracks.js").AudioTracks | undefined} Set once a playlist has loaded. */
+  audioTracks;
   #video;
   #options;
   #listeners = new AbortController();
@@ -116,9 +117,8 @@ export class OverflowPlayback {
   /** @param {Parameters<OverflowMonitor["acceptPlaylist"]>[0]} details */
   #handlePlaylist(details) {
     if (!this.#options.monitor.acceptPlaylist(details)) return this.#reportFailure();
-    /** @type {{lang?: string}[]} Empty if the only audio track is in the video's segments. */
-    const tracks = this.#player.audioTracks;
-    this.languages = tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : [""];
+    // Without a listed track, the only one is in the video's segments.
+    this.audioTracks = describeHlsAudio(this.#player.audioTracks) ?? { languages: [""], descriptionIndices: [] };
   }
 
   /** @param {number} maxLagSeconds */

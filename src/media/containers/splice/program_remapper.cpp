@@ -12,7 +12,9 @@ constexpr int max_similarity = 4;
 int get_similarity(const ElementaryStream& input, const ElementaryStream& output) {
   const bool has_same_format = input.format_name == output.format_name;
   if (input.kind != output.kind || (input.kind == StreamKind::data && !has_same_format)) return 0;
-  return 1 + (input.language == output.language ? 2 : 0) + (has_same_format ? 1 : 0);
+  const bool has_same_content =
+      input.language == output.language && input.is_description == output.is_description;
+  return 1 + (has_same_content ? 2 : 0) + (has_same_format ? 1 : 0);
 }
 
 void append_table(const ProgramTracker::Table& table, ByteView section, Bytes& output) {

@@ -30,12 +30,21 @@ struct AudioTrack {
   std::uint16_t pid = 0;
   AudioConfig config;
   std::string language;  // An ISO 639-2 code, or empty.
+  bool is_description = false;
   bool operator==(const AudioTrack&) const = default;
 };
 
 struct TrackSet {
   std::optional<VideoTrack> video;
   std::vector<AudioTrack> audio;
+
+  [[nodiscard]] std::vector<std::size_t> list_description_indices() const {
+    std::vector<std::size_t> indices;
+    for (std::size_t index = 0; index < audio.size(); ++index) {
+      if (audio[index].is_description) indices.push_back(index);
+    }
+    return indices;
+  }
   bool operator==(const TrackSet&) const = default;
 };
 

@@ -242,8 +242,10 @@ bool Timeline::update_tracks(QueuedFrame& keyframe, bool can_wait) {
         !aligner.has_reached(video.dts + video.duration + audio_lead)) {
       return false;
     }
-    tracks.audio.push_back(
-        {.pid = stream.pid, .config = aligner.get_input_config(), .language = stream.language});
+    tracks.audio.push_back({.pid = stream.pid,
+                            .config = aligner.get_input_config(),
+                            .language = stream.language,
+                            .is_description = stream.is_description});
   }
   // A packager's order must not depend on the time of its start.
   if (tracks_ && audio_timing_ != AudioTiming::encoder) {

@@ -8,6 +8,7 @@
 namespace fogrelay::containers {
 namespace {
 
+constexpr std::uint8_t description_audio_type = 3;
 constexpr std::uint8_t pat_table_id = 0x00;
 constexpr std::uint8_t pmt_table_id = 0x02;
 constexpr std::uint8_t stuffing_table_id = 0xff;
@@ -48,6 +49,15 @@ std::string read_language(ByteView descriptors) {
     }
   }
   return {};
+}
+
+// By the ISO 639 descriptor, or by the supplementary audio descriptor of ETSI EN 300 468.
+bool is_audio_description(ByteView descriptors) {
+  const ByteView language = find_descriptor(descriptors, 0x0a).value_or(ByteView{});
+  const ByteView supplement = find_descriptor(descriptors, 0x7f, "\x06").value_or(ByteView{});
+  if (supplement.size() >= 2)
+    return ((supplement[1] >> 2) & 0x1f) == 1;  // editorial_classification
+  return language.size() >= 4 && language[3] == description_audio_type;
 }
 
 void configure_opus_stream(ElementaryStream& stream, ByteView descriptors) {
@@ -166,6 +176,7 @@ std::optional<PmtSection> parse_pmt_section(ByteView section) {
     const StreamFormat format =
         identify_stream_format(stream_type, descriptors, program_descriptors);
     pmt.streams.push_back(create_elementary_stream(pid, format, read_language(descriptors)));
+    pmt.streams.back().is_description = is_audio_description(descriptors);
     if (format.codec == Codec::opus) configure_opus_stream(pmt.streams.back(), descriptors);
   }
   return pmt;
@@ -196,10 +207,13 @@ Bytes serialize_pmt_section(const PmtSection& pmt) {
   return finish_section(std::move(section));
 }
 
-Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language) {
+Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language,
+                     bool is_description) {
   Bytes descriptors;
-  if (!language.empty()) {
-    descriptors = {0x0a, 4, 0, 0, 0, 0};  // ISO 639, with an undefined audio type.
+  if (!language.empty() || is_description) {
+    descriptors = {0x0a, 4,
+                   'u',  'n',
+                   'd',  is_description ? description_audio_type : std::uint8_t{0}};  // ISO 639.
     copy_bytes(to_byte_view(language.substr(0, 3)), &descriptors[2]);
   }
   Bytes result(section.begin(), section.end() - crc_size);

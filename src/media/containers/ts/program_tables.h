@@ -45,7 +45,8 @@ struct ElementaryStream {
   StreamKind kind = StreamKind::video;
   std::string_view format_name;
   std::string_view sequence_header;
-  Bytes decoder_config;  // What the frames do not say about themselves. Only Opus has any.
+  Bytes decoder_config;         // What the frames do not say about themselves. Only Opus has any.
+  bool is_description = false;  // Audio that describes the picture.
   bool operator==(const ElementaryStream&) const = default;
 };
 
@@ -68,7 +69,8 @@ struct PmtSection {
 [[nodiscard]] Bytes serialize_pmt_section(const PmtSection& pmt);
 // Returns the valid PMT section `section` with a further entry, if that fits. `language` can be
 // empty.
-[[nodiscard]] Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language);
+[[nodiscard]] Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language,
+                                   bool is_description);
 // Returns `section` with its PIDs replaced, as the successor of `previous_section`: with that
 // program number, and the next version if anything differs. Both must be valid PMT sections, and
 // `new_pids` must have each PID of the first. The streams follow `pid_order`, and those whose

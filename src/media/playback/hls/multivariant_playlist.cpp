@@ -13,14 +13,19 @@ std::string format_audio_tag(const std::vector<containers::AudioTrack>& tracks, 
                              std::string_view group_id) {
   const containers::AudioTrack& track = tracks[index];
   std::string name = track.language.empty() ? "Audio" : track.language;
-  if (std::ranges::count(tracks, track.language, &containers::AudioTrack::language) > 1) {
+  if (track.is_description) name += " audio description";
+  if (std::ranges::count_if(tracks, [&](const containers::AudioTrack& other) {
+        return other.language == track.language && other.is_description == track.is_description;
+      }) > 1) {
     name += fmt::format(" {}", index + 1);
   }
   return fmt::format(
-      R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT=YES,CHANNELS="{}")",
+      R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT=YES,{}CHANNELS="{}")",
       group_id, name,
       track.language.empty() ? "" : fmt::format(R"(LANGUAGE="{}",)", track.language),
-      index == 0 ? "YES" : "NO", track.config.get_channel_count());
+      index == 0 ? "YES" : "NO",
+      track.is_description ? R"(CHARACTERISTICS="public.accessibility.describes-video",)" : "",
+      track.config.get_channel_count());
 }
 
 // Each variant has its own groups, so that it plays if the input of another one stops.

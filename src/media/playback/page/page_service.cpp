@@ -42,6 +42,7 @@ nlohmann::json PageService::describe_media() const {
           {"needs_transcoding", needs_transcoding_},
           {"has_open_gop", has_open_gop_},
           {"audio_languages", languages},
+          {"audio_description_indices", tracks_.list_description_indices()},
           {"caption_channels", channel_names}};
 }
 

@@ -1,5 +1,6 @@
 #include "media/playback/hls/hls_service.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -276,6 +277,30 @@ TEST_F(HlsServiceTest, OnlyANewClientGetsTheMultivariantPlaylistWhenALanguageIsA
       HasSubstr(
           "CODECS=\"avc1.42c00a,mp4a.40.2\",FRAME-RATE=30.000,RESOLUTION=64x48,AUDIO=\"audio\"\n"
           "hls/video/media.m3u8\n"));
+}
+
+TEST_F(HlsServiceTest, AudioDescriptionIsLabelled) {
+  const Bytes by_audio_type{0x0a, 4, 'd', 'e', 'u', 3};
+  const Bytes by_supplement{0x0a, 4, 'e', 'n', 'g', 0, 0x7f, 2, 6, 0x86};
+  const Bytes clean_audio{0x0a, 4, 'f', 'r', 'a', 0, 0x7f, 2, 6, 0x8a};
+  const std::string characteristic = R"(CHARACTERISTICS="public.accessibility.describes-video",)";
+  add_frames(60);
+  for (const auto& [descriptors, name] :
+       std::map<Bytes, std::string>{{by_audio_type, "deu audio description"},
+                                    {by_supplement, "eng audio description"},
+                                    {clean_audio, "fra"}}) {
+    pmt_body = containers::join_bytes(
+        {one_language_pmt,
+         {0x0f, 0xe1, 2, 0xf0, static_cast<std::uint8_t>(descriptors.size())},
+         descriptors});
+    add_frames(150);
+    const auto responder = std::make_shared<RecordingResponder>();
+    service.handle_entry_request(TimePoint{10s}, responder);
+    EXPECT_THAT(
+        responder->get_body(),
+        HasSubstr(fmt::format(R"(NAME="{}",LANGUAGE="{:.3}",DEFAULT=NO,AUTOSELECT=YES,{}CHANNELS)",
+                              name, name, name == "fra" ? "" : characteristic)));
+  }
 }
 
 TEST_F(HlsServiceTest, TheRenditionOfARemovedLanguageContinues) {
