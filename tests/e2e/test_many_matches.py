@@ -6,7 +6,7 @@ import time
 from browser import start_browser
 from cluster import wait_for_playback
 from operator_commands import Operator
-from processes import run_fogrelay, wait_until
+from processes import run_command, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
 from strict_limits import check_strict_limit
 
@@ -26,7 +26,7 @@ def format_stream_name(index):
     return f"saturday-league-match-{index:02}" if index > 0 else "main"
 
 
-def start_matches(start_cluster, stream_count, rates_kbps, fog_count):
+def start_matches(start_cluster, stream_count, rates_kbps, fog_count, input_path=None):
     ladder = ["--mean-rate-kbps", rates_kbps[0], "--lower-renditions-kbps"]
     ladder.append(",".join(map(str, rates_kbps[1:])))
     cluster = start_cluster(*ladder, "--site-count", 1, "--fog-count", 0)
@@ -35,12 +35,20 @@ def start_matches(start_cluster, stream_count, rates_kbps, fog_count):
             for rate_kbps in rates_kbps:
                 file.write(f'\n[[tracks]]\nstream = "{format_stream_name(index)}"\n')
                 file.write(f"mean_rate_kbps = {rate_kbps}\n")
+                if input_path:
+                    link_path = input_path.with_stem(f"input-{index}-{rate_kbps}")
+                    link_path.hardlink_to(input_path)
+                    file.write(f'input = "{link_path}"\n')
     Operator(cluster).restart_server(*cluster.get_members("origin"))
     return cluster, cluster.start_fog_nodes(fog_count)
 
 
 def test_32_streams_of_5_renditions_play_and_can_be_fetched(start_cluster, tmp_path):
-    cluster, _ = start_matches(start_cluster, 32, [900, 800, 700, 600, 500], 8)
+    input_path = tmp_path / "input.ts"  # One thread cannot encode 160 match clocks.
+    source = ["-f", "lavfi", "-i", "testsrc2=size=320x180:duration=120"]
+    encoding = ["-preset", "ultrafast", "-g", 25, "-b:v", "400k", "-maxrate", "400k"]
+    run_command("ffmpeg", *source, "-c:v", "libx264", *encoding, "-bufsize", "200k", input_path)
+    cluster, _ = start_matches(start_cluster, 32, [900, 800, 700, 600, 500], 8, input_path)
     time.sleep(6)  # Fog nodes learn the tracks in turn.
     names = [format_stream_name(index) for index in (0, 15, 31)]
     players = [cluster.start_player(stream=name) for name in names]
