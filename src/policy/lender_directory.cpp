@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "base/map_lookup.h"
@@ -27,11 +28,9 @@ double get_pool_utilization(const PoolReport& report) {
 }  // namespace
 
 void LenderDirectory::set_sites(const std::vector<std::uint32_t>& site_ids) {
-  std::erase_if(pools_,
-                [&](const Pool& pool) { return std::ranges::count(site_ids, pool.site_id) == 0; });
-  for (const std::uint32_t site_id : site_ids) {
-    if (std::ranges::count(pools_, site_id, &Pool::site_id) == 0) pools_.push_back({site_id});
-  }
+  std::set<std::uint32_t> new_ids{site_ids.begin(), site_ids.end()};
+  std::erase_if(pools_, [&](const Pool& pool) { return new_ids.erase(pool.site_id) == 0; });
+  for (const std::uint32_t site_id : new_ids) pools_.push_back({site_id});
 }
 
 void LenderDirectory::update_pool(std::uint32_t site_id, PoolReport report, Duration rtt,

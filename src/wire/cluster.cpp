@@ -1,33 +1,66 @@
 #include "wire/cluster.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
+#include "wire/home_sites.h"
+
 namespace fogrelay::inline wire {
+namespace {
+
+// Weighted rendezvous hashing: the least score wins, with a probability proportional to its weight.
+// Among equal weights the order is that of the hashes.
+struct Score {
+  double value = 0;
+  std::uint64_t hash = 0;
+  const Site* site = nullptr;
+
+  bool operator<(const Score& other) const {
+    return std::tie(value, hash) < std::tie(other.value, other.hash);
+  }
+};
+
+// Moves the best `count` of `scores` for `key` to the end of `sites`.
+void take_best_sites(std::vector<Score>& scores, SiteService service, std::uint64_t key,
+                     std::size_t count, std::vector<Site>& sites) {
+  const std::uint64_t salt = mix_bits(mix_bits(key) + static_cast<std::uint64_t>(service) + 1);
+  for (auto& [value, hash, site] : scores) {
+    hash = mix_bits(salt ^ mix_bits(site->id + 1));
+    const auto weight = service == SiteService::edge ? site->edge_weight : site->scheduler_weight;
+    value = -std::log1p(-0x1p-53 * static_cast<double>(hash >> 11)) /
+            std::max(weight.value_or(default_server_weight), 1U);
+  }
+  const auto end = scores.begin() + static_cast<std::ptrdiff_t>(std::min(count, scores.size()));
+  std::partial_sort(scores.begin(), end, scores.end());
+  for (auto score = scores.begin(); score != end; ++score) sites.push_back(*score->site);
+  scores.erase(scores.begin(), end);
+}
+
+}  // namespace
 
 std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service, std::uint64_t node_id,
                              std::optional<std::uint32_t> home_site_id, std::size_t max_count) {
-  constexpr std::size_t shared_count = 2;
   const bool is_local = service == SiteService::scheduler && home_site_id &&
                         cluster.settings.pool_policy == PoolPolicy::local;
-  std::vector<std::pair<std::uint64_t, const Site*>> scores;
+  const std::uint32_t home_id = is_local ? find_home_site_id(cluster, *home_site_id) : 0;
+  std::vector<Score> home_scores;
+  std::vector<Score> scores;
   scores.reserve(cluster.sites.size());
-  for (const Site& site : cluster.sites) scores.emplace_back(0, &site);
+  for (const Site& site : cluster.sites) {
+    (is_local && site.parent_id.value_or(site.id) == home_id ? home_scores : scores)
+        .push_back({.site = &site});
+  }
   std::vector<Site> sites;
-  const auto rank_next_sites = [&](std::uint64_t key, std::size_t total_count) {
-    const std::uint64_t salt = mix_bits(mix_bits(key) + static_cast<std::uint64_t>(service) + 1);
-    for (auto& [score, site] : scores) {
-      score = is_local && site->id == home_site_id ? 0 : mix_bits(salt ^ mix_bits(site->id + 1));
-    }
-    const std::size_t count = std::min(total_count - sites.size(), scores.size());
-    const auto end = scores.begin() + static_cast<std::ptrdiff_t>(count);
-    std::partial_sort(scores.begin(), end, scores.end());
-    for (auto score = scores.begin(); score != end; ++score) sites.push_back(*score->second);
-    scores.erase(scores.begin(), end);
-  };
-  if (is_local) rank_next_sites(*home_site_id, std::min(shared_count, max_count));
-  rank_next_sites(node_id, max_count);
+  if (is_local) {
+    const std::size_t shared_count = std::min<std::size_t>(2, max_count);
+    take_best_sites(home_scores, service, node_id, shared_count, sites);
+    if (sites.size() < shared_count)
+      take_best_sites(scores, service, home_id, shared_count - sites.size(), sites);
+    scores.insert(scores.end(), home_scores.begin(), home_scores.end());
+  }
+  take_best_sites(scores, service, node_id, max_count - sites.size(), sites);
   return sites;
 }
 

@@ -122,8 +122,8 @@ enum class SiteService : std::uint8_t { edge, scheduler };
 
 // Returns at most `max_count` sites in the order in which the node should try them. Edges are
 // ranked by `node_id` alone, so each edge's players are a sample of the country, and so is the
-// reserve of any region. With PoolPolicy::local, the homes of `home_site_id` share their first two
-// schedulers, of which the first is that site's.
+// reserve of any region. With PoolPolicy::local, the first two schedulers are those of the home's
+// site, or its only one and one that all its homes share. Each choice follows the servers' weights.
 [[nodiscard]] std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service,
                                            std::uint64_t node_id,
                                            std::optional<std::uint32_t> home_site_id,

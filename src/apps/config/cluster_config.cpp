@@ -8,10 +8,12 @@
 
 #include "base/address_scope.h"
 #include "drivers/posix/socket_address.h"
+#include "wire/home_sites.h"
 
 namespace fogrelay::config {
 namespace {
 
+constexpr std::int64_t max_weight = 1'000'000;
 constexpr std::int64_t max_id = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t max_host_count = 4;
 
@@ -65,6 +67,15 @@ void read_cluster_keys(const config_file::ConfigTable& table, ClusterInfo& clust
     Site& site = cluster.sites.emplace_back(Site{.id = id});
     site.edge_hosts = read_service_hosts(site_table, "edge", site.edge, used_hosts);
     site.scheduler_hosts = read_service_hosts(site_table, "scheduler", site.scheduler, used_hosts);
+    site.parent_id = site_table.find_integer("parent_id", 0, max_id);
+    site.edge_weight = site_table.find_integer("edge_weight", 1, max_weight);
+    site.scheduler_weight = site_table.find_integer("scheduler_weight", 1, max_weight);
+  }
+  const std::vector<std::uint32_t> home_ids = list_home_sites(cluster).ids;
+  for (const config_file::ConfigTable& site_table : table.get_tables("sites")) {
+    const auto parent_id = site_table.find_integer("parent_id", 0, max_id);
+    if (parent_id && !std::ranges::binary_search(home_ids, *parent_id))
+      site_table.reject_value("parent_id", "expected the id of a site that has no parent_id");
   }
   if (cluster.sites.empty()) table.reject_value("sites", "expected at least one [[sites]] table");
 }
@@ -126,6 +137,9 @@ std::string format_cluster_info(const ClusterInfo& cluster) {
     text += fmt::format("\n[[sites]]\nid = {}\nedge = {}\nscheduler = {}\n", site.id,
                         format_service(site.edge, site.edge_hosts),
                         format_service(site.scheduler, site.scheduler_hosts));
+    for (const auto& [key, value] : list_optional_members(site)) {
+      if (*value) text += fmt::format("{} = {}\n", key, **value);
+    }
   }
   text += "\n[settings]\n";
   const std::vector<SettingDescription> defaults = get_setting_descriptions({});
@@ -146,7 +160,8 @@ Site read_site(const config_file::ConfigTable& table, const ClusterInfo& cluster
 
 Location read_location(const config_file::ConfigTable& table, const ClusterInfo& cluster) {
   Location location{.domain_id = table.find_integer("domain_id", 0, max_id)};
-  if (table.has_key("site_id")) location.site_id = read_site(table, cluster).id;
+  if (table.has_key("site_id"))
+    location.site_id = find_home_site_id(cluster, read_site(table, cluster).id);
   return location;
 }
 

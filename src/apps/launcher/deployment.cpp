@@ -74,8 +74,16 @@ Deployment read_deployment(const ConfigTable& table) {
   for (const ConfigTable& site : table.get_tables("sites")) {
     const auto id = static_cast<std::uint32_t>(site.get_integer("id", 0, UINT32_MAX));
     if (!site_ids.insert(id).second) site.reject_value("id", "another site has this id");
-    deployment.sites.push_back(
-        {id, read_machine(site, site_ips), site.get_number("egress_mbps", 1, 1e6)});
+    deployment.sites.push_back({id, read_machine(site, site_ips),
+                                site.get_number("egress_mbps", 1, 1e6),
+                                site.find_integer("parent_id", 0, UINT32_MAX),
+                                site.find_integer("scheduler_weight", 1, 1'000'000)});
+  }
+  for (const ConfigTable& site : table.get_tables("sites")) {
+    const auto parent_id = site.find_integer("parent_id", 0, UINT32_MAX);
+    const auto parent = std::ranges::find(deployment.sites, parent_id, &DeployedSite::id);
+    if (parent_id && (parent == deployment.sites.end() || parent->parent_id))
+      site.reject_value("parent_id", "expected the id of a site that has no parent_id");
   }
   if (site_ids.empty()) table.reject_value("sites", "expected at least one [[sites]] table");
   std::set<Address> packager_ips;

@@ -14,6 +14,8 @@ struct DeployedSite {
   std::uint32_t id = 0;
   Machine machine;
   double egress_mbps = 0;
+  std::optional<std::uint32_t> parent_id;  // These two are as in Site.
+  std::optional<std::uint32_t> scheduler_weight;
 };
 
 // What the table [viewer_tokens] says about the keys that verify viewer tokens.

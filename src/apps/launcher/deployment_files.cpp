@@ -249,9 +249,15 @@ class DeploymentWriter {
 
   void write_cluster_file(bool had_keys) {
     std::string text = config::format_public_keys(derive_public_keys(key_directory_));
-    for (const auto& [id, machine, egress_mbps] : deployment_.sites) {
+    const auto [min_site, max_site] =
+        std::ranges::minmax_element(deployment_.sites, {}, &DeployedSite::egress_mbps);
+    for (const auto& [id, machine, egress_mbps, parent_id, scheduler_weight] : deployment_.sites) {
       text += fmt::format("[[sites]]\nid = {0}\nedge = \"{1}:{2}\"\nscheduler = \"{1}:{3}\"\n", id,
                           machine.host, deployment_.edge_port, scheduler_port);
+      if (parent_id) text += fmt::format("parent_id = {}\n", *parent_id);
+      if (min_site->egress_mbps != max_site->egress_mbps)
+        text += fmt::format("edge_weight = {:.0f}\n", egress_mbps);
+      if (scheduler_weight) text += fmt::format("scheduler_weight = {}\n", *scheduler_weight);
     }
     cluster_ = *config::read_cluster_info(ConfigTable::parse_text(text, cluster_path_));
     cluster_.settings = deployment_.settings;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/key_text.h"
+#include "wire/home_sites.h"
 
 namespace fogrelay::wasm {
 namespace {
@@ -41,6 +42,9 @@ class DescriptionReader {
       get_member(entry, "id", 0U).get_to(site.id);
       read_hosts(read_strings(entry, "edge"), site.edge, site.edge_hosts);
       read_hosts(read_strings(entry, "scheduler"), site.scheduler, site.scheduler_hosts);
+      for (const auto& [name, member] : list_optional_members(site)) {
+        if (entry.contains(name)) *member = get_member(entry, name, 0U).get<std::uint32_t>();
+      }
     }
     require_condition(!cluster.sites.empty(), "sites is empty");
     const Json addresses = get_member(document, "addresses", Json::object());
@@ -130,6 +134,9 @@ std::string format_cluster_description(const ClusterDescription& description) {
     document["sites"].push_back({{"id", site.id},
                                  {"edge", list_hosts(site.edge, site.edge_hosts)},
                                  {"scheduler", list_hosts(site.scheduler, site.scheduler_hosts)}});
+    for (const auto& [name, member] : list_optional_members(site)) {
+      if (*member) document["sites"].back()[name] = **member;
+    }
   }
   for (const auto& [host_port, addresses] : description.addresses) {
     for (const Address& address : addresses) {

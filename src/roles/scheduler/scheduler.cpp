@@ -21,6 +21,7 @@
 #include "transport/site_probe.h"
 #include "transport/subscription_packet.h"
 #include "wire/credentials.h"
+#include "wire/home_sites.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -194,6 +195,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   void set_site_list(Bytes signed_list) override {
     if (site_list_.set_signed_list(std::move(signed_list), config_.keys->list_origin_keys())) {
       exchange_.set_sites(site_list_.get_cluster());
+      home_site_id_ = find_home_site_id(site_list_.get_cluster(), config_.site_id);
     }
   }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
@@ -346,7 +348,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   // A home's `claim` fills in only what the prefix table's `location` lacks.
   [[nodiscard]] Home locate_home(const Address& address, Location location,
                                  const Location& claim) const {
-    if (!location.site_id) location.site_id = claim.site_id.value_or(config_.site_id);
+    if (!location.site_id) location.site_id = claim.site_id.value_or(home_site_id_);
     if (!location.domain_id) location.domain_id = claim.domain_id.value_or(get_subnet_id(address));
     return {address, location};
   }
@@ -492,7 +494,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const Location listed = config_.prefix_table->find_location(player.address);
     const Home home = locate_home(player.address, listed, {.site_id = request.site_id});
     const bool has_local_pools = settings_.pool_policy == PoolPolicy::local;
-    const bool is_local_player = home.location.site_id == config_.site_id;
+    const bool is_local_player =
+        home.location.site_id == home_site_id_ || home.location.site_id == config_.site_id;
     Assignment assignment{
         .request_id = request.request_id, .is_draining = is_draining_, .site_id = listed.site_id};
     // A player that learns its site from this answer asks that site's scheduler next.
@@ -570,6 +573,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   Reputation reputation_;
   DisclosureLimiter disclosure_limiter_;
   SiteListServer site_list_{*config_.cluster, {}};
+  std::uint32_t home_site_id_ = find_home_site_id(*config_.cluster, config_.site_id);
   TrafficMeter traffic_{pool_};
   StreamService streams_{config_, network_};
   LenderDirectory lenders_;
