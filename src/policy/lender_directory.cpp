@@ -109,6 +109,14 @@ std::optional<LenderDirectory::Supply> LenderDirectory::find_supply(TimePoint no
   return supply.node_count > 0 && supply.free_count > 0 ? std::optional{supply} : std::nullopt;
 }
 
+std::map<std::uint32_t, Duration> LenderDirectory::list_distances() const {
+  std::map<std::uint32_t, Duration> distances;
+  for (const Pool& pool : pools_) {
+    if (pool.distance != Duration::max()) distances[pool.site_id] = pool.distance;
+  }
+  return distances;
+}
+
 std::size_t LenderDirectory::count_silent_pools(TimePoint now) const {
   return static_cast<std::size_t>(
       std::ranges::count_if(pools_, [&](const Pool& pool) { return now >= pool.expiry_time; }));

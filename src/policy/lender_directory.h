@@ -50,6 +50,8 @@ class LenderDirectory {
   // for nodes any free slots.
   [[nodiscard]] std::vector<Loan> plan_loans(TimePoint now, Shortfall shortfall,
                                              const PoolReport& own_report);
+  // By site id, for the sites that have answered.
+  [[nodiscard]] std::map<std::uint32_t, Duration> list_distances() const;
   [[nodiscard]] std::size_t count_silent_pools(TimePoint now) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "transport/site_probe.h"
 
+#include <cmath>
+
 namespace fogrelay::inline transport {
 namespace {
 
@@ -7,17 +9,32 @@ constexpr std::size_t index_offset = 9;
 constexpr std::size_t flag_offset = 13;
 constexpr std::size_t site_offset = 14;
 constexpr std::size_t site_probe_size = 18;
+constexpr std::size_t distances_offset = 22;
+constexpr double distance_unit_s = 0.001 / 256;  // Of the square of an encoded distance.
 
 }  // namespace
 
+std::uint8_t encode_distance(Duration rtt) {
+  return static_cast<std::uint8_t>(
+      std::min<double>(std::round(std::sqrt(to_seconds(std::max(rtt, 0us)) / distance_unit_s)),
+                       unknown_distance - 1));
+}
+
+Duration decode_distance(std::uint8_t distance) {
+  return from_seconds(distance_unit_s * distance * distance);
+}
+
 void send_site_probe(Network& network, const Address& destination, PacketType type,
                      const SiteProbe& probe) {
-  std::array<std::uint8_t, site_probe_size> packet{static_cast<std::uint8_t>(type)};
+  std::array<std::uint8_t, distances_offset> packet{static_cast<std::uint8_t>(type)};
   write_big_endian(&packet[1], probe.nonce);
   write_big_endian(&packet[index_offset], probe.index);
   packet[flag_offset] = probe.site_id ? 1 : 0;
   write_big_endian(&packet[site_offset], probe.site_id.value_or(0));
-  network.send(destination, packet, {});
+  write_big_endian(&packet[site_probe_size], probe.list_hash);
+  network.send(destination,
+               ByteView{packet}.first(probe.distances.empty() ? site_probe_size : distances_offset),
+               probe.distances);
 }
 
 std::optional<SiteProbe> parse_site_probe(ByteView datagram, PacketType type) {
@@ -26,6 +43,10 @@ std::optional<SiteProbe> parse_site_probe(ByteView datagram, PacketType type) {
                   .index = read_big_endian<std::uint32_t>(&datagram[index_offset])};
   if (datagram[flag_offset] != 0) {
     probe.site_id = read_big_endian<std::uint32_t>(&datagram[site_offset]);
+  }
+  if (datagram.size() > distances_offset) {
+    probe.list_hash = read_big_endian<std::uint32_t>(&datagram[site_probe_size]);
+    probe.distances.assign(datagram.begin() + distances_offset, datagram.end());
   }
   return probe;
 }

@@ -1,6 +1,7 @@
 // Site probes: without a channel, a home asks a scheduler for its site, and times the round trip.
 //
 // Probe and reply: type (1), nonce (8), probe index (4), 1 if a site follows (1), site id (4).
+// Optionally then the list hash (4) and the distances, which are zeros in a probe.
 #pragma once
 
 #include "base/node.h"
@@ -8,10 +9,20 @@
 
 namespace fogrelay::inline transport {
 
+inline constexpr std::size_t max_distance_count = 1000;
+inline constexpr std::uint8_t unknown_distance = 255;
+// A round trip of up to 252 ms in one byte, with steps of 0.4 ms at 10 ms.
+[[nodiscard]] std::uint8_t encode_distance(Duration rtt);
+[[nodiscard]] Duration decode_distance(std::uint8_t distance);
+
 struct SiteProbe {
   std::uint64_t nonce = 0;  // A reply echoes these two.
   std::uint32_t index = 0;
   std::optional<std::uint32_t> site_id;  // In a reply, if the prefix table has the home.
+  std::uint32_t list_hash = 0;           // HomeSites::hash.
+  // The scheduler's round trips to the first of HomeSites::ids. A reply has at most as many as its
+  // probe.
+  Bytes distances;
 };
 
 // In both, `type` is PacketType::site_probe or PacketType::site_probe_reply.

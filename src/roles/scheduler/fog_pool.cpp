@@ -15,6 +15,9 @@ constexpr std::uint32_t max_reported_slot_count = 1 << 16;
 constexpr std::uint32_t max_slot_discount = whole_slot_size * 15 / 16;  // Bounds pending tickets.
 constexpr std::uint32_t unreachable_ticket_count = 8;
 constexpr Duration unreachable_duration = 10s;
+// Fewer accounts may have broken lines themselves, or may collude.
+constexpr std::size_t unreachable_account_count = 4;
+constexpr Duration max_suspension_duration = 5min;
 
 bool contains_index(const Bytes& indices, std::size_t index) {
   return std::ranges::find(indices, index) != indices.end();
@@ -101,6 +104,7 @@ const FogEntry& FogPool::handle_heartbeat(TimePoint now, PeerIndex peer, std::ui
       is_eligible && heartbeat.has_feed && now - entry.alive_time < liveness_timeout;
   entry.slot_count = is_usable ? std::min(heartbeat.slot_count, max_reported_slot_count) : 0;
   update_tickets(now, entry, heartbeat);
+  if (now < entry.suspension_end_time) entry.slot_count = 0;
   entry.is_demoted = is_demoted || entry.unredeemed_count >= unreachable_ticket_count;
   count_entry(entry, 1);
   if (entry.lender_site_id) {
@@ -137,9 +141,10 @@ void FogPool::withdraw_silent_nodes(TimePoint now) {
 }
 
 Ticket FogPool::issue_ticket(TimePoint now, FogEntry& entry, std::uint8_t stripe_index,
-                             bool is_revocable, const AssignmentRequest& request) {
+                             bool is_revocable, const AssignmentRequest& request,
+                             std::uint64_t account_id) {
   const std::uint32_t size = whole_slot_size - std::min(request.slot_discount, max_slot_discount);
-  entry.pending_tickets.push_back({++entry.issued_serial, is_revocable, now, size});
+  entry.pending_tickets.push_back({++entry.issued_serial, is_revocable, now, size, account_id});
   entry.stream_index = request.stream_index;
   entry.use_time = now;
   count_entry(entry, -1);
@@ -314,9 +319,14 @@ void FogPool::update_listings(FogEntry& entry) {
 }
 
 void FogPool::update_tickets(TimePoint now, FogEntry& entry, const Heartbeat& heartbeat) {
-  if (heartbeat.redeemed_serial > entry.redeemed_serial ||
-      now - entry.unredeemed_time > unreachable_duration) {
+  const bool has_ticket_arrived = heartbeat.redeemed_serial > entry.redeemed_serial;
+  if (has_ticket_arrived) {
+    entry.suspension_end_time = infinite_past;
+    entry.suspension_duration = 0us;
+  }
+  if (has_ticket_arrived || now - entry.unredeemed_time > unreachable_duration) {
     entry.unredeemed_count = 0;
+    entry.unredeemed_account_ids.clear();
   }
   entry.redeemed_serial = heartbeat.redeemed_serial;
   std::erase_if(entry.pending_tickets, [&](const FogEntry::PendingTicket& ticket) {
@@ -324,8 +334,20 @@ void FogPool::update_tickets(TimePoint now, FogEntry& entry, const Heartbeat& he
     if (now - ticket.issue_time < ticket_redemption_timeout) return false;
     ++entry.unredeemed_count;
     entry.unredeemed_time = now;
+    auto& account_ids = entry.unredeemed_account_ids;
+    if (account_ids.size() < unreachable_account_count &&
+        std::ranges::count(account_ids, ticket.account_id) == 0)
+      account_ids.push_back(ticket.account_id);
     return true;
   });
+  if (entry.unredeemed_count >= unreachable_ticket_count &&
+      entry.unredeemed_account_ids.size() == unreachable_account_count &&
+      now >= entry.suspension_end_time) {
+    entry.suspension_duration = std::clamp<Duration>(2 * entry.suspension_duration,
+                                                     unreachable_duration, max_suspension_duration);
+    entry.suspension_end_time = now + entry.suspension_duration;
+    entry.unredeemed_account_ids.clear();
+  }
   entry.needed_count = std::min(heartbeat.needed_count, max_reported_slot_count);
   entry.revocable_count = std::min(heartbeat.revocable_count, max_reported_slot_count);
   // The node's schedulers get equal shares. They round up, so that none strands the last slot.

@@ -72,6 +72,7 @@ struct FogEntry {
     bool is_revocable = false;
     TimePoint issue_time;
     std::uint32_t size = 0;  // In units of which a slot has whole_slot_size.
+    std::uint64_t account_id = 0;
   };
   struct Listing {
     CandidateSet* set = nullptr;
@@ -98,6 +99,10 @@ struct FogEntry {
   std::uint32_t redeemed_serial = 0;
   std::uint32_t unredeemed_count = 0;  // Tickets that expired since one last arrived.
   TimePoint unredeemed_time;
+  std::vector<std::uint64_t> unredeemed_account_ids;  // The first few of those tickets.
+  // Until then the node is not offered, because its tickets do not arrive.
+  TimePoint suspension_end_time = infinite_past;
+  Duration suspension_duration{};
   Duration node_time = Duration::min();
   TimePoint alive_time = infinite_past;
   TimePoint widen_time = infinite_future;
@@ -143,7 +148,8 @@ class FogPool {
   void withdraw_node(FogEntry& entry);
   void withdraw_silent_nodes(TimePoint now);
   [[nodiscard]] Ticket issue_ticket(TimePoint now, FogEntry& entry, std::uint8_t stripe_index,
-                                    bool is_revocable, const AssignmentRequest& request = {});
+                                    bool is_revocable, const AssignmentRequest& request = {},
+                                    std::uint64_t account_id = 0);
   // Spreads up to `stripe_count` further stripes over `entries`, for a player that can use no other
   // node with a free slot.
   void widen_nodes(TimePoint now, const std::vector<FogEntry*>& entries,

@@ -89,7 +89,8 @@ void Matcher::match_inherited(std::size_t target_count) {
     }
     held_indices_.set(index);
     held_nodes_.emplace_back(node_id, entry.location);
-    matches_.push_back({&entry, pool_.issue_ticket(now_, entry, index, false, request_), false,
+    matches_.push_back({&entry,
+                        pool_.issue_ticket(now_, entry, index, false, request_, account_id_), false,
                         get_path_class(entry)});
   }
 }
@@ -250,8 +251,9 @@ void Matcher::match_from(const CandidateSet& candidates, std::size_t target_coun
     if (choices.empty()) return;
     // A ticket reorders `candidates`, so none is issued during the scan.
     for (const auto& [entry, index] : choices) {
-      matches_.push_back({entry, pool_.issue_ticket(now_, *entry, index, is_revocable, request_),
-                          is_revocable, get_path_class(*entry)});
+      matches_.push_back(
+          {entry, pool_.issue_ticket(now_, *entry, index, is_revocable, request_, account_id_),
+           is_revocable, get_path_class(*entry)});
     }
     choices.clear();
   }

@@ -13,12 +13,12 @@
 #include "roles/scheduler/pool_exchange.h"
 #include "roles/scheduler/reputation.h"
 #include "roles/scheduler/request_gate.h"
+#include "roles/scheduler/site_probe_responder.h"
 #include "roles/scheduler/slot_borrower.h"
 #include "roles/scheduler/slot_lender.h"
 #include "roles/scheduler/stream_service.h"
 #include "roles/scheduler/traffic_meter.h"
 #include "transport/site_list.h"
-#include "transport/site_probe.h"
 #include "transport/subscription_packet.h"
 #include "wire/credentials.h"
 #include "wire/home_sites.h"
@@ -88,8 +88,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       return introduce_socket(now, source, datagram.subspan(1));
     }
     if (std::optional<SiteProbe> probe = parse_site_probe(datagram, PacketType::site_probe)) {
-      probe->site_id = config_.prefix_table->find_location(source).site_id;
-      return send_site_probe(network_, source, PacketType::site_probe_reply, *probe);
+      const Location listed = config_.prefix_table->find_location(source);
+      return send_site_probe(network_, source, PacketType::site_probe_reply,
+                             probe_responder_.make_reply(*probe, listed.site_id));
     }
     if (has_packet_type(datagram, PacketType::check_in)) {
       return registry_.handle_check_in(now, source, datagram,
@@ -110,6 +111,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     reputation_.remove_expired(now);
     streams_.remove_expired(now);
     holders_.remove_expired(now);
+    probe_responder_.update_distances(site_list_.get_cluster(), home_site_id_, lenders_);
     save_disclosure_records(now);
     registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this),
                              site_list_.get_cluster().site_list_version);
@@ -577,6 +579,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   TrafficMeter traffic_{pool_};
   StreamService streams_{config_, network_};
   LenderDirectory lenders_;
+  SiteProbeResponder probe_responder_;
   DeliveryLedger ledger_;
   PoolExchange exchange_{config_, config_.site_id, network_,
                          random_, lenders_,        ledger_.get_quotas()};

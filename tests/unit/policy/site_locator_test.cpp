@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -41,12 +42,18 @@ struct TestHome {
 
   void answer_probe(const SentDatagram& datagram) {
     ++probe_count;
+    probed_ids.insert(datagram.destination.get_ipv4());
     const std::optional<Duration> rtt = draw_rtt(datagram.destination.get_ipv4());
     if (!rtt) return;
     const SiteProbe probe = parse_site_probe(datagram.bytes, PacketType::site_probe).value();
     RecordingNetwork server;
-    send_site_probe(server, {}, PacketType::site_probe_reply,
-                    {probe.nonce + nonce_error, probe.index, listed_site_id});
+    SiteProbe reply{probe.nonce + nonce_error, probe.index, listed_site_id};
+    for (std::uint32_t site_id = 0; site_id < probe.distances.size(); ++site_id) {
+      reply.distances.push_back(
+          get_distance ? encode_distance(get_distance(datagram.destination.get_ipv4(), site_id))
+                       : unknown_distance);
+    }
+    send_site_probe(server, {}, PacketType::site_probe_reply, reply);
     replies.emplace(now + *rtt, server.datagrams.at(0).bytes);
   }
 
@@ -60,10 +67,27 @@ struct TestHome {
   std::function<std::optional<Duration>(std::uint32_t site_id)> draw_rtt = [](auto) {
     return 30ms;
   };
+  // Between two schedulers. Empty: they have not measured it yet.
+  std::function<Duration(std::uint32_t site_id, std::uint32_t other_id)> get_distance;
+  std::set<std::uint32_t> probed_ids;
   std::optional<std::uint32_t> listed_site_id;
   std::uint64_t nonce_error = 0;
   int probe_count = 0;
 };
+
+// Sites on a grid of 20 by 15, with 2 ms between neighbors.
+Duration get_grid_distance(std::uint32_t site_id, std::uint32_t other_id) {
+  const auto first = std::div(static_cast<int>(site_id), 20);
+  const auto second = std::div(static_cast<int>(other_id), 20);
+  return scale_duration(2ms, std::hypot(first.quot - second.quot, first.rem - second.rem));
+}
+
+// No metric: 5 to 30 ms for each pair, as in a scenario.
+Duration get_random_distance(std::uint32_t site_id, std::uint32_t other_id) {
+  if (site_id == other_id) return 0ms;
+  const auto [low, high] = std::minmax(site_id, other_id);
+  return 5ms + static_cast<int>(mix_bits(low * 1000 + high) % 25'000) * 1us;
+}
 
 class SiteLocatorTest : public testing::Test {
  protected:
@@ -79,30 +103,43 @@ TEST_F(SiteLocatorTest, LearnsAListedSiteInOneRoundTrip) {
 }
 
 TEST_F(SiteLocatorTest, FindsTheNearestOfThreeHundredSitesDespiteJitterAndDeadSchedulers) {
-  int exact_count = 0;
-  for (std::uint32_t nearest_id = 1; nearest_id < 300; nearest_id += 10) {
-    TestHome home{cluster, nearest_id};
-    home.draw_rtt = [&](std::uint32_t site_id) -> std::optional<Duration> {
-      if (site_id % 10 == 0) return std::nullopt;
-      return (site_id == nearest_id ? 20ms : 25ms + site_id % 25 * 1ms) +
-             scale_duration(10ms, home.random.generate_fraction());
-    };
-    const std::uint32_t site_id = home.run_search(1500ms);
-    exact_count += site_id == nearest_id ? 1 : 0;
-    EXPECT_TRUE(site_id == nearest_id || site_id % 25 < 2) << site_id;
-    EXPECT_LT(home.probe_count, 600);
+  for (const auto get_distance : {get_grid_distance, get_random_distance}) {
+    int near_count = 0;
+    for (std::uint32_t nearest_id = 1; nearest_id < 300; nearest_id += 10) {
+      TestHome home{cluster, nearest_id};
+      home.get_distance = get_distance;
+      home.draw_rtt = [&](std::uint32_t site_id) -> std::optional<Duration> {
+        if (site_id % 10 == 0) return std::nullopt;
+        return 20ms + get_distance(site_id, nearest_id) +
+               scale_duration(10ms, home.random.generate_fraction());
+      };
+      const std::uint32_t site_id = home.run_search(1500ms);
+      near_count += get_distance(site_id, nearest_id) < 3ms ? 1 : 0;
+      EXPECT_LT(get_distance(site_id, nearest_id), 7ms) << site_id;
+      EXPECT_LE(home.probed_ids.size(), SiteLocator::max_candidate_count);
+    }
+    EXPECT_GE(near_count, 27);  // That is the exact site, or on the grid one of its neighbors.
   }
-  EXPECT_GE(exact_count, 27);  // The jitter is twice the distance to the next 12 sites.
 }
 
 TEST_F(SiteLocatorTest, FindsTheNearestSiteOverASatellitePath) {
   for (const std::uint32_t site_count : {2, 20, 300}) {
     const ClusterInfo other_cluster = make_cluster(site_count);
     TestHome home{other_cluster};
-    home.draw_rtt = [](std::uint32_t site_id) { return site_id == 1 ? 600ms : 610ms; };
+    home.get_distance = get_random_distance;
+    home.draw_rtt = [](std::uint32_t site_id) { return 600ms + get_random_distance(site_id, 1); };
     EXPECT_EQ(home.run_search(15s), 1) << site_count;
     EXPECT_EQ(home.locator.get_next_timeout(), infinite_future);
   }
+}
+
+TEST_F(SiteLocatorTest, RepeatsTheSearchIfTheSchedulersHaveJustStarted) {
+  TestHome home{cluster};
+  home.draw_rtt = [](std::uint32_t site_id) { return 20ms + get_random_distance(site_id, 77); };
+  ASSERT_NE(home.run_search(2s), 77);
+  home.get_distance = get_random_distance;
+  EXPECT_EQ(home.run_search(5s), 77);
+  EXPECT_LE(home.probed_ids.size(), 20);
 }
 
 TEST_F(SiteLocatorTest, ComparesSitesOnlyOnceTheirHostNamesAreResolved) {
@@ -115,9 +152,11 @@ TEST_F(SiteLocatorTest, ComparesSitesOnlyOnceTheirHostNamesAreResolved) {
                       now - query_times.try_emplace(host, now).first->second >= 50ms;
                   return std::vector(is_resolved ? 1 : 0, Address::from_ipv4(std::stoi(host), 2));
                 }};
-  home.draw_rtt = [](std::uint32_t site_id) { return site_id == 77 ? 20ms : 30ms; };
+  home.get_distance = get_random_distance;
+  home.draw_rtt = [](std::uint32_t site_id) { return 20ms + get_random_distance(site_id, 77); };
   for (; now < TimePoint{15s}; now = home.now) home.run_search(10ms);
   EXPECT_EQ(home.sites.get_home_site_id(), 77);
+  EXPECT_LE(query_times.size(), SiteLocator::max_candidate_count);
 }
 
 TEST_F(SiteLocatorTest, BacksOffWhileNoSchedulerAnswersAndFindsTheSiteAfterwards) {

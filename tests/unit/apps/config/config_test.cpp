@@ -56,6 +56,23 @@ TEST(ConfigTest, ASiteHasHostNamesOrSeveralAddresses) {
   }
 }
 
+TEST(ConfigTest, ASiteHasFurtherServersWithWeights) {
+  const auto make_site = [](const char* line) {
+    return fmt::format("[[sites]]\nid = 5\nedge = '[::1]:1'\nscheduler = '[::1]:2'\n{}\n", line);
+  };
+  const std::string token = "token = 'a'\n";
+  const player_host::PlayerFile file = read_player(
+      token + "site_id = 5\n", make_site("parent_id = 4\nedge_weight = 7\nscheduler_weight = 8"));
+  const ClusterInfo& cluster = *file.config.cluster;
+  EXPECT_EQ(cluster.sites[1].edge_weight, 7);
+  EXPECT_EQ(cluster.sites[1].scheduler_weight, 8);
+  EXPECT_EQ(file.config.location.site_id, 4);
+  EXPECT_EQ(read_player(token, "", cluster).config.cluster->sites, cluster.sites);
+  for (const char* line :
+       {"parent_id = 5", "parent_id = 6", "edge_weight = 0", "scheduler_weight = 1.5"})
+    EXPECT_THAT(get_error(token, make_site(line)), HasSubstr(fmt::format("sites[1].{}", line)));
+}
+
 TEST(ConfigTest, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
   const player_host::PlayerFile file =
       read_player("\xef\xbb\xbfToken = 'Ab'\r\nEDGE_ONLY = true\r\n", "Pool_Policy = 'Hashed'\r\n");

@@ -18,7 +18,11 @@ ClusterDescription create_description() {
   cluster.site_list_version = 3;
   cluster.sites = {
       {.id = 4, .edge = *parse_address("[2001:db8::1]:1"), .scheduler = Address::from_ipv4(1, 2)},
-      {.id = 5, .scheduler = Address::from_ipv4(1, 3), .edge_hosts = {"edge.example.com:7000"}}};
+      {.id = 5,
+       .scheduler = Address::from_ipv4(1, 3),
+       .edge_hosts = {"edge.example.com:7000"},
+       .parent_id = 4,
+       .edge_weight = 7}};
   return description;
 }
 

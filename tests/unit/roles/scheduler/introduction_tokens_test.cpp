@@ -25,5 +25,16 @@ TEST(IntroductionTokensTest, AcceptsATokenOnlyUnalteredInTimeAndFromItsIpAddress
   }
 }
 
+TEST(IntroductionTokensTest, RecognizesARepetitionOnlyFromTheSameSocketWhileTheNodePunches) {
+  IntroductionTokens tokens{{1}};
+  const TimePoint now{10s};
+  const Address source = Address::from_ipv4(1, 2000);
+  const Bytes token = tokens.issue_token(now, {3, 4}, source);
+  EXPECT_FALSE(tokens.is_repetition(now, token, source));
+  EXPECT_TRUE(tokens.is_repetition(now + 100ms, token, source));
+  EXPECT_FALSE(tokens.is_repetition(now + 100ms, token, Address::from_ipv4(1, 2001)));
+  EXPECT_FALSE(tokens.is_repetition(now + 300ms, token, source));
+}
+
 }  // namespace
 }  // namespace fogrelay::scheduler

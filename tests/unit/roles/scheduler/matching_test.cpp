@@ -57,6 +57,33 @@ class PoolTest : public testing::Test {
   bool sends_ice_checks = false;
 };
 
+TEST_F(PoolTest, SuspendsANodeForLongerEachTimeThatSeveralAccountsRedeemNoTicket) {
+  Heartbeat heartbeat{.has_feed = true, .slot_count = 100};
+  const auto is_offered_after = [&](Duration duration) {
+    now += duration;
+    heartbeat.send_time = heartbeat.echoed_scheduler_time = now.time_since_epoch();
+    return pool.handle_heartbeat(now, 0, 0, heartbeat, true, false).slot_count > 0;
+  };
+  const auto issue_tickets = [&](std::uint64_t account_count) {
+    for (std::uint64_t index = 0; index < 8; ++index)
+      std::ignore =
+          pool.issue_ticket(now, *pool.find_node(0), 20, false, {}, index % account_count);
+  };
+  ASSERT_TRUE(is_offered_after(0s));
+  issue_tickets(3);
+  EXPECT_TRUE(is_offered_after(1s));
+  for (const Duration duration : {10s, 20s, 40s}) {
+    issue_tickets(4);
+    EXPECT_FALSE(is_offered_after(1s));
+    EXPECT_FALSE(is_offered_after(duration - 1s));
+    EXPECT_TRUE(is_offered_after(1s));
+  }
+  issue_tickets(4);
+  EXPECT_FALSE(is_offered_after(1s));
+  heartbeat.redeemed_serial = 1;
+  EXPECT_TRUE(is_offered_after(1s));
+}
+
 TEST_F(PoolTest, AssignsDistinctStripesFromTheOwnSiteAndSpreadsThemOverDomains) {
   add_nodes(0, 100);
   std::set<std::uint8_t> stripe_indices;
