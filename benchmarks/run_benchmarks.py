@@ -147,6 +147,16 @@ class Runner:
             "scheduler", fog_count=max(40, self.scale_count(fog_count)), join_rate=join_rate
         )
 
+    def run_large_site(self) -> Figures:
+        tiny = self.arguments.tiny
+        return self.run_load(
+            "large_site",
+            client_count=40 if tiny else self.scale_count(400_000),
+            seconds=self.arguments.seconds if tiny else 90,
+            server_pair_count=max(2, self.scale_count(10)),
+            client_thread_count=self.scale_count(8),
+        )
+
     def run_origin(self, stream_mbps: int) -> Figures:
         return self.run_load(
             "origin",
@@ -223,6 +233,7 @@ class Runner:
             "scheduler": lambda: self.run_scheduler(4000, 5100),
             "scheduler_tenth": lambda: self.run_scheduler(400, 5100),
             "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),
+            "large_site": self.run_large_site,
             "origin": lambda: self.run_origin(4),
             "origin_40_mbps": lambda: self.run_origin(40),
             "sockets_mode": self.run_sockets_mode,
@@ -326,6 +337,11 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "fog_browsers_resident_mib": lambda: get_median("fog_browsers", "resident_mib"),
         "player_cores": lambda: get_median("player", "cores"),
         "player_resident_mib": lambda: get_median("player", "resident_mib"),
+        "large_site_joined_fraction": lambda: get_median("large_site", "joined_fraction"),
+        "large_site_answer_p99_ms": lambda: max(
+            get_median("large_site", f"{name}_p99_ms")
+            for name in ("admission", "assignment", "renewal")
+        ),
         "scheduler_joins_per_s": lambda: get_median("scheduler", "joins_per_s"),
         "scheduler_join_p99_ms": lambda: get_median("scheduler", "join_p99_ms"),
         "scheduler_join_cost_ratio_at_10x_pool": lambda: (

@@ -12,13 +12,21 @@ namespace fogrelay::load {
 namespace {
 
 const std::map<std::string, Json (*)(const Options&)> benchmarks{
-    {"edge", run_edge_benchmark},           {"rate_cap", run_rate_cap_benchmark},
-    {"handshake", run_handshake_benchmark}, {"kickoff", run_kickoff_benchmark},
-    {"site", run_site_benchmark},           {"fog", run_fog_benchmark},
-    {"player", run_player_benchmark},       {"scheduler", run_scheduler_benchmark},
-    {"origin", run_origin_benchmark},       {"http", run_http_benchmark},
-    {"rtmp", run_rtmp_benchmark},           {"send_floor", run_send_floor_benchmark},
-    {"half_cpu", run_half_cpu_benchmark},   {"requests", run_requests_benchmark}};
+    {"edge", run_edge_benchmark},
+    {"rate_cap", run_rate_cap_benchmark},
+    {"handshake", run_handshake_benchmark},
+    {"kickoff", run_kickoff_benchmark},
+    {"site", run_site_benchmark},
+    {"fog", run_fog_benchmark},
+    {"player", run_player_benchmark},
+    {"scheduler", run_scheduler_benchmark},
+    {"origin", run_origin_benchmark},
+    {"http", run_http_benchmark},
+    {"rtmp", run_rtmp_benchmark},
+    {"send_floor", run_send_floor_benchmark},
+    {"large_site", run_large_site_benchmark},
+    {"half_cpu", run_half_cpu_benchmark},
+    {"requests", run_requests_benchmark}};
 
 int run_program(int argument_count, char** arguments) {
   Options options;
@@ -39,6 +47,9 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--server-thread-count", options.server_thread_count,
                  "The edge's threads and cores")
       ->check(CLI::Range(1, 256));
+  app.add_option("--server-pair-count", options.server_pair_count,
+                 "The edges, and the schedulers, of `large_site`")
+      ->check(CLI::Range(1, 64));
   app.add_option("--client-thread-count", options.client_thread_count)->check(CLI::Range(1, 256));
   app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
   app.add_option("--match-day", options.is_match_day,

@@ -20,6 +20,7 @@ struct Options {
   std::size_t client_count = 0;
   std::size_t fog_count = 0;
   std::size_t server_thread_count = 1;
+  std::size_t server_pair_count = 1;  // Each is one edge and one scheduler of the same site.
   std::size_t client_thread_count = 2;
   double join_rate = 5000;
   bool is_match_day = false;
@@ -44,6 +45,7 @@ struct Options {
 [[nodiscard]] Json run_kickoff_benchmark(const Options& options);
 [[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
+[[nodiscard]] Json run_large_site_benchmark(const Options& options);
 [[nodiscard]] Json run_requests_benchmark(const Options& options);
 [[nodiscard]] Json run_half_cpu_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);

@@ -35,10 +35,16 @@ TestCluster::TestCluster(const Options& options)
   cluster_secret_ = launcher::read_key_file(directory_ / launcher::cluster_secret_file_name);
   token_policy_ = launcher::read_viewer_token_policy(directory_);
   ClusterInfo info = launcher::derive_public_keys(directory_);
-  info.sites = {{.id = 0,
-                 .edge = options.get_server_address(find_free_address().port),
-                 .scheduler = find_free_address()}};
-  scheduler_reservation_.emplace(info.sites[0].scheduler);
+  const auto reserve_port = [&](const Address& address) {
+    return port_reservations_.emplace(address, address).first->first;
+  };
+  for (std::uint32_t id = 0; id < options.server_pair_count; ++id) {
+    info.sites.push_back(
+        {.id = id,
+         .edge = reserve_port(options.get_server_address(find_free_address().port)),
+         .scheduler = reserve_port(find_free_address()),
+         .parent_id = id == 0 ? std::nullopt : std::optional{0U}});
+  }
   for (const auto& [key, value] : options.settings) apply_setting(info.settings, key, value);
   posix::write_text_file(directory_ / "cluster.toml", config::format_cluster_info(info),
                          posix::FileAccess::owner_only);
@@ -61,19 +67,21 @@ TestCluster::~TestCluster() {
   if (std::uncaught_exceptions() == 0) std::filesystem::remove_all(directory_, error);
 }
 
-pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count) {
+pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count, std::uint32_t site_id) {
+  port_reservations_.erase(info_->sites.at(site_id).edge);
   return start_process(
       {"fogrelay", "edge", "--config"},
       fmt::format(
           "origins = [\"{}\"]\negress_mbps = {}\n{}{}\n{}", format_address(origin_->get_address()),
           to_mbps(egress_cap),
           thread_count <= 1 ? "" : fmt::format("send_thread_count = {}\n", thread_count - 1),
-          fmt::join(options_.edge_config_lines, "\n"), format_server_config("edge")));
+          fmt::join(options_.edge_config_lines, "\n"), format_server_config("edge", site_id)));
 }
 
-pid_t TestCluster::start_scheduler() {
-  scheduler_reservation_.reset();
-  return start_process({"fogrelay", "scheduler", "--config"}, format_server_config("scheduler"));
+pid_t TestCluster::start_scheduler(std::uint32_t site_id) {
+  port_reservations_.erase(info_->sites.at(site_id).scheduler);
+  return start_process({"fogrelay", "scheduler", "--config"},
+                       format_server_config("scheduler", site_id));
 }
 
 pid_t TestCluster::start_fog(Bitrate upload_cap) {
@@ -105,11 +113,13 @@ Bytes TestCluster::create_lease(std::uint64_t id) const {
                       .access_expiry = posix::get_wall_time() + 1h});
 }
 
-std::string TestCluster::format_server_config(const std::string& role) const {
+std::string TestCluster::format_server_config(const std::string& role,
+                                              std::uint32_t site_id) const {
   return fmt::format(
-      "site_id = 0\nstate_directory = \"{}\"\ncluster_secret_file = \"{}\"\n"
+      "site_id = {}\nstate_directory = \"{}-{}\"\ncluster_secret_file = \"{}\"\n"
       "[viewer_tokens]\nkey_file = \"{}\"\n",
-      role, launcher::cluster_secret_file_name, launcher::viewer_token_secret_file_name);
+      site_id, role, site_id, launcher::cluster_secret_file_name,
+      launcher::viewer_token_secret_file_name);
 }
 
 pid_t TestCluster::start_process(std::vector<std::string> arguments, const std::string& config,

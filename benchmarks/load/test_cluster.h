@@ -17,8 +17,8 @@ class TestCluster {
   ~TestCluster();
 
   // Each returns once the process is ready. A scheduler gets the controls from the edge.
-  pid_t start_edge(Bitrate egress_cap, std::size_t thread_count);
-  pid_t start_scheduler();
+  pid_t start_edge(Bitrate egress_cap, std::size_t thread_count, std::uint32_t site_id = 0);
+  pid_t start_scheduler(std::uint32_t site_id = 0);
   pid_t start_fog(Bitrate upload_cap);
   pid_t start_player();
 
@@ -33,12 +33,13 @@ class TestCluster {
  private:
   pid_t start_process(std::vector<std::string> arguments, const std::string& config,
                       bool reports_readiness = true);
-  [[nodiscard]] std::string format_server_config(const std::string& role) const;
+  [[nodiscard]] std::string format_server_config(const std::string& role,
+                                                 std::uint32_t site_id) const;
 
   const Options& options_;
   std::filesystem::path directory_;
-  // Keeps the port from other sockets while the edge starts.
-  std::optional<posix::UdpSocket> scheduler_reservation_;
+  // They keep the servers' ports from other sockets until each server starts.
+  std::map<Address, posix::UdpSocket> port_reservations_;
   Key256 cluster_secret_{};
   tokens::ViewerTokenPolicy token_policy_;
   std::shared_ptr<const ClusterInfo> info_;

@@ -40,6 +40,7 @@ bool SiteLocator::handle_datagram(TimePoint now, ByteView datagram) {
   const std::size_t index = probes_[reply->index].candidate_index;
   const auto send_time = std::exchange(probes_[reply->index].send_time, std::nullopt);
   if (!send_time) return true;
+  has_ipv4_reply_ = probes_[reply->index].is_ipv4;
   Candidate& candidate = candidates_[index];
   candidate.rtt = std::min(candidate.rtt, now - *send_time);
   if (++candidate.reply_count == 1) {
@@ -212,17 +213,28 @@ void SiteLocator::send_due_probes(TimePoint now) {
   }
 }
 
+std::optional<Address> SiteLocator::find_address(std::uint32_t site_id) const {
+  const std::vector<Site>& sites = sites_.get_cluster().sites;
+  const auto listed = std::ranges::find(sites, site_id, &Site::id);
+  if (has_reply_ && listed != sites.end() && listed->scheduler != Address{} &&
+      listed->scheduler.is_ipv4() == has_ipv4_reply_) {
+    return listed->scheduler;
+  }
+  const std::optional<Site> site = sites_.find_scheduler(site_id);
+  return site ? std::optional{site->scheduler} : std::nullopt;
+}
+
 bool SiteLocator::send_probe(TimePoint now, std::size_t candidate_index) {
   const Candidate& candidate = candidates_[candidate_index];
-  const std::optional<Site> site = sites_.find_scheduler(candidate.site_id);
-  if (!site) return false;
+  const std::optional<Address> address = find_address(candidate.site_id);
+  if (!address) return false;
   SiteProbe probe{nonce_, static_cast<std::uint32_t>(probes_.size())};
   if (candidate.reply_count == 0 && home_sites_.ids.size() > first_round_size) {
     probe.list_hash = home_sites_.hash;
     probe.distances.resize(std::min(home_sites_.ids.size(), max_distance_count));
   }
-  probes_.push_back({candidate_index, now});
-  send_site_probe(network_, site->scheduler, PacketType::site_probe, probe);
+  probes_.push_back({candidate_index, now, address->is_ipv4()});
+  send_site_probe(network_, *address, PacketType::site_probe, probe);
   return true;
 }
 

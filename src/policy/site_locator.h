@@ -43,6 +43,7 @@ class SiteLocator {
   struct Probe {
     std::size_t candidate_index = 0;
     std::optional<TimePoint> send_time;  // Until the reply.
+    bool is_ipv4 = false;
   };
   void start_search(TimePoint now);
   // Probes the next sites in the home's own order, because no scheduler has answered yet.
@@ -59,6 +60,8 @@ class SiteLocator {
   [[nodiscard]] const Candidate& find_nearest() const;
   [[nodiscard]] std::size_t get_candidate_limit() const;
   void send_due_probes(TimePoint now);
+  // Prefers a listed address of the family that has answered, which takes no DNS query.
+  [[nodiscard]] std::optional<Address> find_address(std::uint32_t site_id) const;
   // Returns false if the site has no address yet.
   bool send_probe(TimePoint now, std::size_t candidate_index);
 
@@ -70,8 +73,9 @@ class SiteLocator {
   std::size_t next_rank_ = 0;
   std::vector<Candidate> candidates_;  // Empty while no search runs.
   std::vector<Probe> probes_;
-  std::uint64_t nonce_ = 0;  // Of this search.
-  bool has_reply_ = false;   // In this search.
+  std::uint64_t nonce_ = 0;      // Of this search.
+  bool has_reply_ = false;       // In this search.
+  bool has_ipv4_reply_ = false;  // The last reply came over IPv4.
   std::size_t repetition_count_ = 0;
   Duration reply_timeout_{};             // Until the first reply.
   std::optional<TimePoint> start_time_;  // Of the first search.

@@ -144,7 +144,8 @@ TEST_F(SiteLocatorTest, RepeatsTheSearchIfTheSchedulersHaveJustStarted) {
 
 TEST_F(SiteLocatorTest, ComparesSitesOnlyOnceTheirHostNamesAreResolved) {
   ClusterInfo named_cluster = cluster;
-  for (Site& site : named_cluster.sites) site.scheduler_hosts = {std::to_string(site.id)};
+  for (Site& site : named_cluster.sites)
+    site = {.id = site.id, .scheduler_hosts = {std::to_string(site.id)}};
   std::map<std::string, TimePoint> query_times;
   TimePoint now{10s};
   TestHome home{named_cluster, 1, {}, [&](const std::string& host) {
@@ -157,6 +158,20 @@ TEST_F(SiteLocatorTest, ComparesSitesOnlyOnceTheirHostNamesAreResolved) {
   for (; now < TimePoint{15s}; now = home.now) home.run_search(10ms);
   EXPECT_EQ(home.sites.get_home_site_id(), 77);
   EXPECT_LE(query_times.size(), SiteLocator::max_candidate_count);
+}
+
+TEST_F(SiteLocatorTest, ResolvesOnlyItsOwnSchedulersIfTheListHasAddressesBesideTheNames) {
+  ClusterInfo named_cluster = cluster;
+  for (Site& site : named_cluster.sites) site.scheduler_hosts = {std::to_string(site.id)};
+  std::set<std::string> names;
+  TestHome home{named_cluster, 1, {}, [&](const std::string& host) {
+                  return std::vector{Address::from_ipv4(std::stoi(*names.insert(host).first), 2)};
+                }};
+  const std::size_t initial_count = names.size();
+  home.get_distance = get_random_distance;
+  home.draw_rtt = [](std::uint32_t site_id) { return 20ms + get_random_distance(site_id, 77); };
+  EXPECT_EQ(home.run_search(2s), 77);
+  EXPECT_LE(names.size(), initial_count + 2);  // The two schedulers that the site's homes share.
 }
 
 TEST_F(SiteLocatorTest, BacksOffWhileNoSchedulerAnswersAndFindsTheSiteAfterwards) {
