@@ -14,6 +14,8 @@ constexpr Duration handover_timeout = 6s;
 // While the edges starve some player, a node cannot tell whether that is one of its own.
 constexpr Duration max_debt_duration = 2min;
 constexpr Duration max_session_age = 24h;
+// To one stripe. A player's new subscription may overtake the leave message of its previous one.
+constexpr std::size_t max_holder_subscription_count = 2;
 constexpr std::size_t max_ended_count = 16'384;
 
 }  // namespace
@@ -65,8 +67,11 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     } else if (source == *update->ticket_address ||  // The scheduler has validated that address.
                subscriber.path.is_validated() ||
                validate_address(source, *key, *update, datagram.size())) {
-      remove_replaced_subscriber(now, subscriber);
-      add_subscriber(now, packet->id, subscriber, *update);
+      if (try_claim_stripe(now, subscriber)) {
+        add_subscriber(now, packet->id, subscriber, *update);
+      } else {
+        send_status(subscriber, SubscriptionState::refused);
+      }
     }
     return std::nullopt;
   }
@@ -282,17 +287,22 @@ void SubscriberTable::remove_subscriber(TimePoint now, Subscriber& subscriber) {
   release_slot(now, subscriber);
 }
 
-void SubscriberTable::remove_replaced_subscriber(TimePoint now, const Subscriber& successor) {
-  if (successor.holder_id == 0) return;
-  // A repeated request can give one player the same stripe twice, and it relies on both.
+bool SubscriberTable::try_claim_stripe(TimePoint now, const Subscriber& successor) {
+  if (successor.holder_id == 0) return true;
+  std::size_t count = 0;
   for (Subscriber& subscriber : subscribers_) {
-    if (subscriber.state != SubscriberState::unused &&
-        subscriber.holder_id == successor.holder_id &&
-        subscriber.renewal_time < successor.admission_time &&
-        subscriber.stripe_index == successor.stripe_index) {
+    if (subscriber.state == SubscriberState::unused ||
+        subscriber.holder_id != successor.holder_id ||
+        subscriber.stripe_index != successor.stripe_index) {
+      continue;
+    }
+    if (subscriber.renewal_time < successor.admission_time) {
       remove_subscriber(now, subscriber);
+    } else {
+      ++count;
     }
   }
+  return count < max_holder_subscription_count;
 }
 
 void SubscriberTable::release_slot(TimePoint now, Subscriber& subscriber) {

@@ -145,8 +145,9 @@ class SubscriberTable {
   void change_track(TimePoint now, Subscriber& subscriber, const SubscriptionUpdate& update,
                     const StartFinder& find_start);
   void remove_subscriber(TimePoint now, Subscriber& subscriber);
-  // Removes the subscriber that has the holder id and the stripe of `successor`, if there is one.
-  void remove_replaced_subscriber(TimePoint now, const Subscriber& successor);
+  // Removes the subscriptions of the holder's earlier sessions to the stripe of `successor`.
+  // Returns false if the holder still has too many.
+  [[nodiscard]] bool try_claim_stripe(TimePoint now, const Subscriber& successor);
   // Like remove_subscriber, but the subscription keeps its receipt serial.
   void release_slot(TimePoint now, Subscriber& subscriber);
   [[nodiscard]] bool has_debt_before(TimePoint time) const;

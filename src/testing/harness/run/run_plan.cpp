@@ -53,6 +53,13 @@ std::shared_ptr<const ClusterInfo> create_cluster(const RunPlan& plan) {
         {.id = site,
          .edge = plan.world.get_address(plan.world.get_first_node(Role::edge) + site),
          .scheduler = plan.world.get_address(plan.world.get_first_node(Role::scheduler) + site)});
+    // An operator knows the cores of each scheduler.
+    const double core_count =
+        plan.world.get_core_count(plan.world.get_first_node(Role::scheduler) + site);
+    if (core_count > 0) {
+      cluster->sites.back().scheduler_weight = static_cast<std::uint32_t>(
+          std::ceil(1e5 * core_count / plan.get_scenario().edges.scheduler_core_count));
+    }
   }
   cluster->origin_public_key = derive_origin_public_key(plan.signing_seed);
   cluster->server_public_key = derive_server_public_key(plan.cluster_secret);
