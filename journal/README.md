@@ -73,6 +73,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [lending-nodes](lending-nodes.md): Schedulers borrow fog nodes, so that a player needs one scheduler.
 - [scheduler-overload](scheduler-overload.md): Retry times, one search after a failure, and what saturated the schedulers in a kickoff.
 - [slot-holders](slot-holders.md): A restarted player takes over its predecessor's slots, and a stream's slots are bounded.
+- [large-sites](large-sites.md): Several edges and schedulers in one site, weighted rendezvous hashing, and 400,000 sessions.
 - [home-location](home-location.md): How a node finds its site, ISP and failure domain.
 - [home-networking](home-networking.md): NAT traversal and uplink estimation on real kernels. *Replaced in part* by [delivered-capacity](delivered-capacity.md).
 - [punch-order](punch-order.md): hole punching through routers that track unsolicited packets.

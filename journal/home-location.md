@@ -41,6 +41,24 @@ that ends; searching again as soon as the site changes cut its cross-site bytes 
 
 With no table at all, each join on 300 sites costs 500 probes. We did not measure a scheduler under that load.
 
+## Twelve flows in place of 300
+
+Behind a carrier NAT with a quota of 512 flows, that search took 626 flows and 624 DNS queries, and broke the household's other programs.
+We had planned Meridian's rings, in which each scheduler names peers at about the home's distance. But the home's last mile adds an unknown
+constant to that distance, and the scenarios' delays are no metric. So each scheduler returns its whole row of round trips, at one byte for
+each site, which it has from its polls. For the home's own site, the differences between the home's round trips and that site's are all
+equal to the last mile. The home ranks the sites by the variance of those differences, and probes the best two in each round. That needs
+no metric. The probe is padded to the size of its reply.
+
+| 300 sites, 30 dead schedulers, 10 ms of jitter, 30 homes | Result |
+|---|---|
+| Stopping as soon as the best fit is also the nearest candidate | 21 exact on a grid of 2 ms; on random distances one home was 9.7 ms off |
+| Stopping only after seven replies (**chosen**) | At least 27 exact or a grid neighbor on each, and none more than 7 ms off |
+
+On real processes, with a site list that the scheduler does not share and thus with all twelve candidates, a native player took 52 flows in 5 s and 50 DNS
+queries. Those include its four edges and four schedulers, and two queries for each name. **That misses the target of a few queries** for a list that has
+only names. With addresses beside the names, the search resolves no further name.
+
 ## The table
 
 Nested prefixes are flattened into sorted disjoint ranges, so a lookup is one binary search. A MaxMind DB is copied into

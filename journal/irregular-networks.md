@@ -63,14 +63,4 @@ listener that a page tries after the first, and an overflow URL from the web sit
 - The C library's resolvers have both DNS faults, and c-ares 1.18 ignores `options timeout:`.
 - A page behind NAT64 has only IPv4 literals.
 - A carrier that gives each destination another public address is not classified. Players learn it by path class.
-- **Finding one's site** takes 626 flows and 624 DNS queries on 300 sites. Design:
-  1. Put each site's addresses into the signed site list, so that a search needs no DNS. Resolve only the chosen sites.
-  2. Each scheduler already exchanges messages with others. Let it keep a few peers in each of several rings of round-trip
-     time, with radii that double.
-  3. A home probes 4 random sites. It then sends its best round-trip time `d` to the nearest, which names up to 4 peers
-     between `d / 2` and `3 d / 2` from itself; only those can be much nearer to the home. It repeats this until a round gains
-     under 10%, or four times: at most 20 flows. A page does the same with ICE checks.
-  4. A node stores its site, and searches again only after its public prefix or the site list has changed, instead of every
-     10 minutes.
-
-  Access links add a constant to `d`, which widens the ring. Compare the chosen site with the nearest in the simulator first.
+- Finding one's site took 626 flows on 300 sites. [home-location.md](home-location.md#twelve-flows-in-place-of-300) has the new search.

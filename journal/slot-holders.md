@@ -19,8 +19,15 @@ The id is a MAC of the lease's viewer id and player id. The scheduler remembers 
 names the predecessor only if an edge has ended that session, and the lookup includes the viewer id, so no account can name another's player.
 The successor inherits the id and gets tickets for the same nodes and stripes, although the pool counts them as taken.
 
+## Wrong guess
+
+We assumed that a running player never has two tickets for one stripe, so the newer subscription replaced any older one. In 45 s of match day
+with 800 viewers, that revoked 159 needed stripes. A browser's request and its repetition both wait for its handshake, and their answers
+overlapped. Its queued subscription and leave message could also arrive after its next subscription. Players now ignore a second grant of
+a stripe, and a node replaces only a subscription from before the successor's admission. It accepts two of one session, and refuses a third.
+
 ## Limits
 
-- The bound is one subscription to each stripe of 256 nodes, for each stream and scheduler. At a full site that is 13 streams' worth.
+- The bound is two subscriptions to each stripe of 256 nodes, for each stream and scheduler. At a full site that is 26 streams' worth.
 - A scheduler that has restarted knows a player's slots again after its next request, within 25 s.
 - If the predecessor left properly, its slots may be taken. The nodes then refuse, and the player searches as usual.

@@ -1,0 +1,29 @@
+# Several edges and schedulers in one site
+
+## Problem
+
+A site was one edge and one scheduler, and all sites had the same weight. By [measurement](scheduler-cost.md), one scheduler serves about 230,000
+native players in a kickoff, and far fewer browsers. A capital of 400,000 viewers did not fit, and a large edge was the first choice of as few clients as a small one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A site has lists of edges and of schedulers | Controls, receipts, gossip, state directories and commands all name a server by its site's id. Each would need a second index, and stored data a migration |
+| The operator splits the capital in the prefix table | It works today, but needs a table, and one part's failure lands on another site |
+| A further entry of the site list names a parent (**chosen**) | Every server keeps its own id. Only the ranking and the scheduler's idea of a local home change |
+
+An entry still has both an edge and a scheduler. Their weights are separate.
+
+The score of weighted rendezvous hashing is -ln(1 - *u*) / weight, for the hash *u* in [0, 1). It increases with *u*, so a list without weights
+keeps its order, and with it the scheduler that has each fog node's check-ins. A home's first two schedulers are of its own site, so one failure spreads over
+the site's other schedulers. The further two come from the whole cluster.
+
+## What one server does for *n* entries
+
+| Work | Growth |
+|---|---|
+| Polls of other schedulers | 200 a second for any *n*. Each reply costs O(*n*) comparisons |
+| Planning loans | O(*n*), at most ten times a second, and at most eight requests each |
+| Distances for site probes | O(*n* log *n*) once a second |
+| A new site list | O(*n* log *n*) for the lenders. `ServerSet::set_sites` is still O(*n*²), once for each list |
