@@ -3,14 +3,17 @@
 measure_cmaf_loaders.py runs every combination of player, browser and scheme.
 """
 
+import shutil
 import time
 
 import pytest
 from cmaf_loader_page import Broadcast, LoaderViewer
+from cmaf_sources import encrypted_source
 from nat_types import start_reachable_fog_nodes
-from processes import wait_until
+from processes import run_command, wait_until
 from strict_limits import check_strict_limit
 from test_cmaf_fallback import kill_servers
+from test_web_page import example_site  # noqa: F401
 
 
 @pytest.mark.parametrize(
@@ -132,3 +135,19 @@ def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
         assert "cdnUrl must be an absolute" in viewer.execute_script(script, {"cdnUrl": "/live"})
         options = {"cdnUrl": cdn.url, "cdnTimeoutMs": 1}
         assert "cdnTimeoutMs must be a number" in viewer.execute_script(script, options)
+
+
+def test_example_matches_the_players_types_and_bundles(example_site):  # noqa: F811
+    encrypted_source.install_packages()
+    for name in ("dashjs", "shaka-player"):
+        (example_site / "node_modules" / name).symlink_to(encrypted_source.NODE_MODULES / name)
+    shutil.copy(encrypted_source.EXAMPLE_DIRECTORY / "players.ts", example_site)
+    (example_site / "main.ts").write_text(
+        'import * as players from "./players"; Object.assign(window, players);'
+    )
+    run_command("npx", "--offline", "tsc", "--skipLibCheck", cwd=example_site, timeout_s=300)
+    run_command(
+        "npx", "--offline", "vite", "build", "--minify=false", cwd=example_site, timeout_s=300
+    )
+    names = [path.name for path in (example_site / "dist" / "assets").iterdir()]
+    assert all(any(name.startswith(prefix) for name in names) for prefix in ("worker", "player"))
