@@ -24,6 +24,9 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## Admission and capacity
 
+- [local-admission](local-admission.md): Edges exchange rates instead of flags, so one slow edge stops no other.
+- [explicit-sessions](explicit-sessions.md): The states of an edge's session, queue tickets, and a restart's predecessor.
+- [nat-fairness](nat-fairness.md): Equal shares of a full cluster for the NAT types, and their cost.
 - [ledger](ledger.md): One ledger for all of an edge's reservations, entitlements and debts.
 - [reserved-entitlements](reserved-entitlements.md): Why a limited viewer reserves its whole entitlement.
 - [admission](admission.md): Which server admits a player, and how large the reserve must be. *Replaced in part* by [ledger](ledger.md) and [grace-period](grace-period.md).
@@ -287,7 +290,7 @@ model testers and a code review made at that commit.
 - [servers-saturate-on-match-day](bugs/servers-saturate-on-match-day.md): Servers with the real programs' CPU time collapse on match day. *Open.*
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load.
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
-- [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lose their order among themselves. *Open.*
+- [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lost their order among themselves.
 - [edge-restart-shuffles-queue](bugs/edge-restart-shuffles-queue.md): A restart of the edges shuffled the waiting viewers.
 - [edge-restart-shuffles-released-players](bugs/edge-restart-shuffles-released-players.md): A restart of the edges shuffles the queue order of players up to 0.2.0. *Open.*
 - [edges-isolated-for-whole-break-omit-skips](bugs/edges-isolated-for-whole-break-omit-skips.md): If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks.
@@ -336,7 +339,7 @@ model testers and a code review made at that commit.
 - [restart-inherits-removed-limit](bugs/restart-inherits-removed-limit.md): A player that restarted without its earlier bitrate limit kept the lower entitlement.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
 - [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
-- [restarted-players-starve-in-a-full-system](bugs/restarted-players-starve-in-a-full-system.md): Players that restart together in a full system are admitted, and then skip for 10 s. *Open.*
+- [restarted-players-starve-in-a-full-system](bugs/restarted-players-starve-in-a-full-system.md): Players that restart together in a full system were admitted, and then skipped for 10 s.
 - [restarts-admit-further-viewers](bugs/restarts-admit-further-viewers.md): While players restart on small full edges, one or two further viewers are admitted. *Open.*
 - [restart-skips-on-small-full-edges](bugs/restart-skips-on-small-full-edges.md): On full edges of a few streams, a restarted player can skip chunks in its first seconds. *Open.*
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.

@@ -55,6 +55,21 @@ its uplink keeps those sessions alive. On real processes such players got verdic
 In the unit test they take up to 2.0 streams of direct stripes, 1.3 of repairs, 2.98 in total, and 1.18 home edges. A modified
 player can pretend to hear nothing, so the allowance can fall only if the player duplicates less.
 
+**From 3.75 streams to 2.** That allowance was high because the verdict was harmful: the edge fell silent for 10 minutes. The
+player did not have to duplicate less; the verdict had to cost an honest player nothing. Excess stripes now never end a session. The
+scheduler charges every claim, and throttles the sessions at other edges than the home edge for as long as the overdraft takes to repay.
+Those edges still answer, and serve again at once if the player makes one its home. The limit on home edges is unchanged.
+
+| Option | Result |
+|---|---|
+| Stop sending to a player that echoes no status | Not built: a player that returns from an outage would skip, and the promises call that a withdrawal |
+| Count concurrent sessions, and end the third | Not built: a player that rotates through 300 edges never has a third for long |
+| Throttle in proportion to the overdraft | Chosen: 2.0 ± 0.1 streams with 3 to 300 edges in the counter's test, and with 4 and 8 edges in a cluster, by direct stripes or by repairs |
+
+The mean holds, not each moment: the throttled edges return together for about 4 s. The expected failure had asked for at most two
+streams after 10 s. That needs a burst below one round of claims, which an honest failover exceeds, so the test now measures the mean.
+A claim also counts direct stripes over its whole interval; before, a player could release them just for the moment of the claim.
+
 **Default.** 4 streams. `fogrelay up` writes one token that any number of test players share. Setting the limit to 0 there would
 leave the default untested, and a token claim would also have to travel in leases, so the edges got `unlimited_accounts`.
 
@@ -102,7 +117,7 @@ With 50 modified players *added* to the audience, seed 1 banned no node, and the
 
 ## What remains
 
-- On real processes, a player that uses only repairs kept four streams of six: repairs are charged slightly below their size.
+- On real processes, repairs are charged slightly below their size.
 - One lease can subscribe to any number of slots on the nodes that it knows. A fog node would need the account in each ticket.
 - The claims moved `ShortfallTest.NoSessionEndsWhileTheEdgeIsFrozen` onto a failure that it could always have. After a freeze of 8 s,
   the edge's backlog lasts 8 s, and the test allows 7 s. Of four freezes from 8.00 to 8.61 s, two fail with claims and two without.

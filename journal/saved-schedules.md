@@ -70,8 +70,8 @@ fifth of the fog nodes' spare upload. Ten seeds had also flattered 0.3.0: of 40,
 checkpoint and defers a backlogged node's receipts fails 8. It is not merged: it has no unit tests, and changes the result of 14 saved schedules.
 
 A second open regression may have the same cause. The scenario of `test_narrow_lines.py` admits 92, 87, 94 and 94 of 100 viewers on
-seeds 1 to 4, against 100, 97, 100 and 100 with 0.3.0. As many are carried as before. Its assertion of 100 for seed 1 is now the
-expected failure `test_hopeless_lines_stop_no_join`.
+seeds 1 to 4, against 100, 97, 100 and 100 with 0.3.0. As many are carried as before. It had
+[another cause](local-admission.md#hopeless-lines), and is fixed.
 
 ## Schedules that failed and now pass
 

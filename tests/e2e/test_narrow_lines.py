@@ -56,15 +56,12 @@ def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
             raise OpenBugError(broken_rules)
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/saved-schedules.md")
-def test_hopeless_lines_stop_no_join(tmp_path):
+@pytest.mark.parametrize("seed", [1, 2])
+def test_hopeless_lines_stop_no_join(tmp_path, seed):
     path = tmp_path / "narrow-lines.toml"
     path.write_text(SCENARIO)
-    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1, "--seed", 1)
-    admitted_count = report["players"]["admitted"]
-    assert admitted_count >= 92
-    if admitted_count != 100:
-        raise OpenBugError(admitted_count)
+    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1, "--seed", seed)
+    assert report["players"]["admitted"] == 100
 
 
 def list_violations(tmp_path, scenario, *options):

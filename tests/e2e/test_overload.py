@@ -1,7 +1,11 @@
-"""Admission while an edge is overloaded, in the simulator."""
+"""Admission while an edge is overloaded or the cluster is full, in the simulator."""
 
 import pytest
+from processes import REPOSITORY
+from test_bench import run_bench
 from test_stress import run_seeds, run_stress
+
+SCENARIO_DIRECTORY = REPOSITORY / "scenarios" / "admission"
 
 
 def test_a_saturated_edge_admits_nobody_between_the_reports_of_a_skipping_viewer(tmp_path):
@@ -11,7 +15,26 @@ def test_a_saturated_edge_admits_nobody_between_the_reports_of_a_skipping_viewer
 
 
 @pytest.mark.parametrize("name", ["distant-overload", "isolated-overload", "unmeasured-overload"])
-def test_no_edge_admits_while_another_is_saturated_and_viewers_skip(tmp_path, name):
+def test_admissions_respect_an_overload_that_other_edges_cannot_observe(tmp_path, name):
     _, report = run_stress(tmp_path, name)
     assert report["skip_free_fraction"] < 1
     assert "admitted_during_overload" not in [rule["rule"] for rule in report["violation_details"]]
+
+
+@pytest.mark.slow
+def test_one_slow_edge_delays_no_join_at_the_others(tmp_path):
+    _, report = run_bench(tmp_path, SCENARIO_DIRECTORY / "one-slow-edge.toml", "--mode", "sim")
+    assert report["players"]["admitted"] == report["players"]["offered"]
+    assert report["join_ms"]["wait_p99"] < 2500
+    assert report["violations"]["admission"] == 0
+    assert all(group["carried"] == group["offered"] for group in report["groups"][:2])
+
+
+@pytest.mark.slow
+def test_nat_types_get_similar_shares_of_a_full_cluster(tmp_path):
+    options = ["--mode", "sim", "--bitrate-scale", 0.1, "--seed", 2]
+    exit_code, report = run_bench(tmp_path, SCENARIO_DIRECTORY / "nat-fairness.toml", *options)
+    shares = [group["carried"] / group["offered"] for group in report["groups"]]
+    assert exit_code == 0
+    assert max(shares) - min(shares) <= 0.15
+    assert report["players"]["carried"] >= 650

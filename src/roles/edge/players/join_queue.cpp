@@ -13,7 +13,7 @@ constexpr int max_overtake_count = 64;
 constexpr double max_overtake_share = 0.1;  // Of the leases. It is the limit at a small edge.
 constexpr Duration max_join_delay = 2s;
 // Between the admitted shares of two NAT classes. See journal/nat-fairness.md.
-constexpr double max_share_gap = 0.06;
+constexpr double max_share_gap = 0.1;
 constexpr double max_idle_fog_share = 0.15;
 constexpr double min_class_size = 8;
 constexpr std::array nat_classes{JoinClass::symmetric, JoinClass::port_restricted, JoinClass::cone};
