@@ -51,7 +51,7 @@ test-unit:
 	$(MEDIUM_PRIORITY) $(CTEST) build
 
 test-cpu-bound:
-	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time and not devices'
+	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time and not routers and not devices'
 
 # Random fault schedules in the simulator, at about 5 CPU-seconds each; see docs/bench.md.
 test-schedules: configure
