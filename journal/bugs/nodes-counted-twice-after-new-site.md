@@ -13,4 +13,4 @@ A running node that moves between schedulers still counts at both for a minute (
 node's id in each poll, so `status` now says how many nodes it may count twice. I first exported that as a metric, which
 exceeded the existing test's limit of series; it is a member of the status instead.
 
-`BoxRegistryTest.OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst` shows it. The script passes.
+`FogNodeRegistryTest.OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst` shows it. The script passes.

@@ -13,4 +13,4 @@ list.
 Cost: up to four more MACs for an invalid check-in. A token that was never valid in this cluster stays unlisted, and the
 manual now says which tokens are meant.
 
-`BoxRegistryTest.BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne` shows it. The script passes.
+`FogNodeRegistryTest.BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne` shows it. The script passes.

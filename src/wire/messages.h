@@ -403,7 +403,7 @@ struct Ticket {
   std::uint8_t stripe_index = 0;
   Duration node_time{};  // The send_time of the node's last heartbeat; dates the ticket.
   TrackId track_id;
-  // A node gives a holder one subscription for each stripe, so a new one replaces the previous one.
+  // A node limits a holder's subscriptions to each stripe, and ends those of its earlier sessions.
   std::uint32_t holder_id = 0;
 };
 
@@ -427,8 +427,7 @@ struct Assignment {
   bool is_last = false;
   std::uint32_t grant_count = 0;  // In the whole answer. Set with is_last, which may arrive first.
   bool is_draining = false;
-  std::optional<std::uint32_t> site_id;        // The player's site, if the prefix table has it.
-  std::vector<std::uint32_t> lender_site_ids;  // The schedulers to ask next. Set with is_last.
+  std::optional<std::uint32_t> site_id;  // The player's site, if the prefix table has it.
   std::optional<ReceiptKey> receipt_key;
   Duration retry_after{};   // The player sends no further request for this long.
   bool is_refused = false;  // The scheduler is overloaded, and has not looked for slots.

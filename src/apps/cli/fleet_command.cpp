@@ -7,7 +7,7 @@
 #include "apps/fleet/delivery_store.h"
 #include "base/printable_text.h"
 #include "drivers/posix/clock.h"
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 
 namespace fogrelay::cli {
 namespace {
@@ -65,7 +65,7 @@ std::size_t read_boxes(const FleetOptions& options, std::map<std::uint64_t, Box>
       Box& known_box = boxes[row.at(0)];
       if (box.silent_seconds < known_box.silent_seconds) known_box = box;
     }
-    if (rows.size() >= scheduler::BoxRegistry::max_box_count) {
+    if (rows.size() >= scheduler::FogNodeRegistry::max_box_count) {
       throw std::runtime_error(fmt::format("it lists only its first {} boxes", rows.size()));
     }
   });

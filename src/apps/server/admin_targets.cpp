@@ -1,7 +1,7 @@
 #include "apps/server/admin_targets.h"
 
 #include "roles/edge/edge_controls.h"
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 #include "roles/scheduler/reputation.h"
 #include "roles/scheduler/scheduler_controls.h"
 

@@ -27,7 +27,7 @@ constexpr Duration idle_poll_interval = 250ms;
 // A WebRTC handshake delivers about 1.5 kB, which takes 0.1 s at this rate.
 constexpr Bitrate rate_per_handshake{125'000};
 constexpr std::uint64_t min_fog_batch_size = 4;  // A smaller one needs direct stripes for longer.
-constexpr Duration min_accusation_interval = 200ms;
+constexpr Duration min_corruption_report_interval = 200ms;
 
 // With this supply, the player requests no direct stripe.
 FogSupply make_complete_supply() {
@@ -146,7 +146,8 @@ class PlayerImpl final : public Session {
     request_repairs(now);
     can_defer_tick_ = client_.is_discovery_complete() && has_connected && !is_busy();
     if (!report_time_ || now >= *report_time_ + report_interval_ ||
-        (fog_.has_new_accusation() && now >= *report_time_ + min_accusation_interval)) {
+        (fog_.has_new_corruption_report() &&
+         now >= *report_time_ + min_corruption_report_interval)) {
       send_report(now);
     }
   }

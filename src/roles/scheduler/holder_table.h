@@ -16,7 +16,7 @@ struct HeldSlot {
   bool operator==(const HeldSlot&) const = default;
 };
 
-// A fog node gives each holder id one subscription for each stripe. A restarted player inherits its
+// A fog node gives each holder id few subscriptions to each stripe. A restarted player inherits its
 // predecessor's id, so its tickets replace the predecessor's subscriptions. See
 // journal/slot-holders.md.
 class HolderTable {

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/fixed_token_bucket.h"
-#include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
+#include "roles/scheduler/fog_node_registry.h"
 #include "roles/scheduler/grant_receipts.h"
 #include "roles/scheduler/holder_table.h"
 #include "roles/scheduler/introduction_tokens.h"
@@ -205,7 +205,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     return is_draining_ && pool_.is_empty() && !handover_end_time_;
   }
   [[nodiscard]] const Reputation& get_reputation() const override { return reputation_; }
-  [[nodiscard]] BoxRegistry& get_registry() override { return registry_; }
+  [[nodiscard]] FogNodeRegistry& get_registry() override { return registry_; }
   [[nodiscard]] DeliveryLedger& get_ledger() override { return ledger_; }
   [[nodiscard]] PoolExchange& get_exchange() override { return exchange_; }
   void set_file_handler(std::function<void(const ControlMessage&)> handler) override {
@@ -597,9 +597,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   std::vector<ViewerLimits> viewer_limits_;
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;
-  BoxRegistry registry_{network_, std::bind_front(&SchedulerImpl::list_fog_tokens, this),
-                        revoked_nodes_,
-                        std::bind_front(&SchedulerImpl::list_retired_fog_tokens, this)};
+  FogNodeRegistry registry_{network_, std::bind_front(&SchedulerImpl::list_fog_tokens, this),
+                            revoked_nodes_,
+                            std::bind_front(&SchedulerImpl::list_retired_fog_tokens, this)};
   std::function<void(const ControlMessage&)> handle_file_message_;
   bool is_draining_ = false;
   std::optional<TimePoint> handover_end_time_;  // See credit_handover_duration.

@@ -12,7 +12,7 @@
 
 namespace fogrelay::scheduler {
 
-class BoxRegistry;
+class FogNodeRegistry;
 class DeliveryLedger;
 class PoolExchange;
 class Reputation;
@@ -44,7 +44,7 @@ class Scheduler : public Node {
   virtual void set_draining(bool is_draining) = 0;
   [[nodiscard]] virtual bool is_drained() const = 0;
   [[nodiscard]] virtual const Reputation& get_reputation() const = 0;
-  [[nodiscard]] virtual BoxRegistry& get_registry() = 0;
+  [[nodiscard]] virtual FogNodeRegistry& get_registry() = 0;
   [[nodiscard]] virtual DeliveryLedger& get_ledger() = 0;
   [[nodiscard]] virtual PoolExchange& get_exchange() = 0;
   // `handler` gets each FileRequest and FilePage from another server.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/controls.h"
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 #include "roles/scheduler/scheduler.h"
 
 namespace fogrelay::scheduler {

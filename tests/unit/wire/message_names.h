@@ -89,8 +89,8 @@ BOOST_DESCRIBE_STRUCT(FogGrant, (),
                       (node_id, address, ticket, key, is_revocable, path_class, introduction_token,
                        replaced_node_id, receipt))
 BOOST_DESCRIBE_STRUCT(Assignment, (),
-                      (request_id, grants, is_last, grant_count, is_draining, site_id,
-                       lender_site_ids, receipt_key, retry_after, is_refused))
+                      (request_id, grants, is_last, grant_count, is_draining, site_id, receipt_key,
+                       retry_after, is_refused))
 BOOST_DESCRIBE_STRUCT(GroupSupply, (), (node_count, free_count, lent_free_count, slot_count))
 BOOST_DESCRIBE_STRUCT(PoolReport, (), (request_time, slot_count, needed_count, groups))
 BOOST_DESCRIBE_STRUCT(IspDemand, (), (isp_id, slot_count))

@@ -392,7 +392,7 @@ void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
   retired_sources_.remove_node(node_id);
   for (FogSource& source : sources_) {
     if (source.grant.node_id != node_id) continue;
-    has_new_accusation_ |= source.corrupt_share == 0;
+    has_new_corruption_report_ |= source.corrupt_share == 0;
     const std::uint64_t due_count = assembler_->get_due_count();
     const auto chunk_count = due_count - std::exchange(source.corrupt_due_count, due_count);
     source.corrupt_share =
@@ -486,7 +486,7 @@ ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_m
     }
   }
   history_.fill_report(now, report, scheduler_mask);
-  has_new_accusation_ = false;
+  has_new_corruption_report_ = false;
   return report;
 }
 

@@ -82,7 +82,7 @@ class FogSources {
   [[nodiscard]] FinalReceiptsBySite take_final_receipts() {
     return std::exchange(history_.final_receipts, {});
   }
-  [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
+  [[nodiscard]] bool has_new_corruption_report() const { return has_new_corruption_report_; }
 
  private:
   void handle_status(TimePoint now, std::size_t index, const SubscriptionStatus& status);
@@ -126,7 +126,7 @@ class FogSources {
   TimePoint check_time_;
   Duration connect_interval_ = 180ms;     // Between attempts.
   TimePoint setup_time_ = infinite_past;  // When a browser's connecting source last answered.
-  bool has_new_accusation_ = false;
+  bool has_new_corruption_report_ = false;
   std::optional<TimePoint> admission_time_;
   bool is_unreported_ = false;  // As in SubscriptionUpdate.
   // The last source that failed had accepted and sent nothing, so an acceptance is no reason to

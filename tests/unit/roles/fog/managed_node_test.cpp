@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 #include "support/recording_network.h"
 #include "wire/credentials.h"
 #include "wire/stripe_packet.h"
@@ -70,8 +70,8 @@ class ManagedNodeTest : public testing::Test {
   std::vector<std::string> valid_tokens{issue_fog_token({}, node_id)};
   std::uint32_t site_list_version = 0;
   int other_packet_count = 0;
-  scheduler::BoxRegistry registry{downlink, [this](std::uint64_t) { return valid_tokens; },
-                                  revoked_ids};
+  scheduler::FogNodeRegistry registry{downlink, [this](std::uint64_t) { return valid_tokens; },
+                                      revoked_ids};
   ManagedNode node{make_config(), "1.2.3", uplink, now};
 };
 

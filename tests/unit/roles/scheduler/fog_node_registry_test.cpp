@@ -1,4 +1,4 @@
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@ namespace {
 
 bool is_first_scheduler(std::uint64_t node_id) { return node_id != 8; }
 
-class BoxRegistryTest : public testing::Test {
+class FogNodeRegistryTest : public testing::Test {
  protected:
   std::optional<CheckInReply> check_in(Duration time, const CheckIn& message,
                                        std::string_view token = "current") {
@@ -29,15 +29,15 @@ class BoxRegistryTest : public testing::Test {
 
   RecordingNetwork network;
   std::set<std::uint64_t> revoked_ids;
-  BoxRegistry registry{network,
-                       [](std::uint64_t) {
-                         return std::vector<std::string>{"current", "earlier"};
-                       },
-                       revoked_ids,
-                       [](std::uint64_t) { return std::vector<std::string>{"retired"}; }};
+  FogNodeRegistry registry{network,
+                           [](std::uint64_t) {
+                             return std::vector<std::string>{"current", "earlier"};
+                           },
+                           revoked_ids,
+                           [](std::uint64_t) { return std::vector<std::string>{"retired"}; }};
 };
 
-TEST_F(BoxRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
+TEST_F(FogNodeRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
   EXPECT_FALSE(is_reported_as_duplicate(100s, 1, 50s));
   EXPECT_FALSE(is_reported_as_duplicate(101s, 2, 500ms));
   EXPECT_FALSE(is_reported_as_duplicate(120s, 2, 19500ms));
@@ -47,7 +47,7 @@ TEST_F(BoxRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
   EXPECT_FALSE(is_reported_as_duplicate(210s, 2, 109500ms));
 }
 
-TEST_F(BoxRegistryTest, NodeOfAnEarlierProtocolIsNeitherListedNorToldToIdle) {
+TEST_F(FogNodeRegistryTest, NodeOfAnEarlierProtocolIsNeitherListedNorToldToIdle) {
   registry.set_fleet_idle(true);
   const CheckIn message{.node_id = 7, .state = BoxState::idle, .version = "0.3.0"};
   registry.handle_check_in({}, {}, write_check_in(message, "retired", /*version=*/0), 0);
@@ -59,7 +59,7 @@ TEST_F(BoxRegistryTest, NodeOfAnEarlierProtocolIsNeitherListedNorToldToIdle) {
   EXPECT_TRUE(registry.list_boxes().empty());
 }
 
-TEST_F(BoxRegistryTest, FallbackSchedulerListsABoxOnlyWhileThatChecksInThere) {
+TEST_F(FogNodeRegistryTest, FallbackSchedulerListsABoxOnlyWhileThatChecksInThere) {
   check_in(0s, {.node_id = 8, .state = BoxState::ready, .version = "1.0"});
   registry.remove_expired(TimePoint{60s}, is_first_scheduler);
   EXPECT_EQ(registry.list_boxes().size(), 1);
@@ -67,7 +67,7 @@ TEST_F(BoxRegistryTest, FallbackSchedulerListsABoxOnlyWhileThatChecksInThere) {
   EXPECT_TRUE(registry.list_boxes().empty());
 }
 
-TEST_F(BoxRegistryTest, SilentBoxIsOfflineAndLaterForgotten) {
+TEST_F(FogNodeRegistryTest, SilentBoxIsOfflineAndLaterForgotten) {
   check_in(0s, {.node_id = 7, .state = BoxState::ready, .version = "1.0"});
   registry.remove_expired(TimePoint{60s}, is_first_scheduler);
   EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::ready);
@@ -77,7 +77,7 @@ TEST_F(BoxRegistryTest, SilentBoxIsOfflineAndLaterForgotten) {
   EXPECT_TRUE(registry.list_boxes().empty());
 }
 
-TEST_F(BoxRegistryTest, BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne) {
+TEST_F(FogNodeRegistryTest, BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne) {
   const CheckIn message{.node_id = 7, .state = BoxState::ready, .version = "1.0"};
   check_in(0s, message);
   EXPECT_FALSE(check_in(20s, message, "retired"));
@@ -88,7 +88,7 @@ TEST_F(BoxRegistryTest, BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne) 
   EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::idle);
 }
 
-TEST_F(BoxRegistryTest, OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst) {
+TEST_F(FogNodeRegistryTest, OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst) {
   check_in(0s, {.node_id = 7, .state = BoxState::ready, .version = "1.0"});
   registry.remove_expired(TimePoint{61s}, is_first_scheduler, 0);
   EXPECT_TRUE(registry.list_boxes().at(0).is_counted);
@@ -100,7 +100,7 @@ TEST_F(BoxRegistryTest, OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst) {
   EXPECT_TRUE(registry.list_boxes().at(0).is_at_fallback);
 }
 
-TEST_F(BoxRegistryTest, IgnoresInvalidCheckInsAndAsksAnEarlierTokenToUpdate) {
+TEST_F(FogNodeRegistryTest, IgnoresInvalidCheckInsAndAsksAnEarlierTokenToUpdate) {
   EXPECT_FALSE(check_in(0s, {.node_id = 7, .version = "1.0"}, "other"));
   EXPECT_FALSE(check_in(0s, {.node_id = 7, .version = "1\"\n"}));
   EXPECT_FALSE(check_in(0s, {.node_id = 7, .state = BoxState{99}, .version = "1.0"}));
@@ -110,8 +110,8 @@ TEST_F(BoxRegistryTest, IgnoresInvalidCheckInsAndAsksAnEarlierTokenToUpdate) {
                   .needs_update);
 }
 
-TEST_F(BoxRegistryTest, BoundsItsEntriesAndMetricSeriesButAnswersEveryBox) {
-  for (std::uint64_t id = 0; id <= BoxRegistry::max_box_count; ++id) {
+TEST_F(FogNodeRegistryTest, BoundsItsEntriesAndMetricSeriesButAnswersEveryBox) {
+  for (std::uint64_t id = 0; id <= FogNodeRegistry::max_box_count; ++id) {
     ASSERT_TRUE(check_in(0s, {.node_id = id, .version = std::to_string(id)}));
   }
   struct Sink final : MetricSink {
@@ -123,7 +123,7 @@ TEST_F(BoxRegistryTest, BoundsItsEntriesAndMetricSeriesButAnswersEveryBox) {
     double sum = 0;
   } sink;
   registry.collect_metrics(sink);
-  EXPECT_EQ(sink.sum, BoxRegistry::max_box_count);
+  EXPECT_EQ(sink.sum, FogNodeRegistry::max_box_count);
   EXPECT_LE(sink.series_count, 200);
 }
 

@@ -1,4 +1,4 @@
-#include "roles/scheduler/box_registry.h"
+#include "roles/scheduler/fog_node_registry.h"
 
 #include <map>
 #include <numeric>
@@ -17,8 +17,8 @@ using StateCounts = std::array<std::size_t, box_state_names.size()>;
 
 }  // namespace
 
-void BoxRegistry::handle_check_in(TimePoint now, const Address& source, ByteView packet,
-                                  std::uint32_t site_list_version) {
+void FogNodeRegistry::handle_check_in(TimePoint now, const Address& source, ByteView packet,
+                                      std::uint32_t site_list_version) {
   now_ = now;
   const std::optional<CheckIn> check_in = parse_check_in(packet);
   if (!check_in) return;
@@ -44,7 +44,7 @@ void BoxRegistry::handle_check_in(TimePoint now, const Address& source, ByteView
   if (reply_packet.size() <= packet.size()) network_.send(source, reply_packet, {});
 }
 
-bool BoxRegistry::record_check_in(const CheckIn& check_in) {
+bool FogNodeRegistry::record_check_in(const CheckIn& check_in) {
   const bool is_known = entries_.contains(check_in.node_id);
   if (entries_.size() >= max_box_count && !is_known) return false;
   Entry& entry = entries_[check_in.node_id];
@@ -63,7 +63,7 @@ bool BoxRegistry::record_check_in(const CheckIn& check_in) {
 }
 
 // A retired token may have leaked, so it displaces no box with a valid one.
-void BoxRegistry::record_refused_check_in(const CheckIn& check_in, ByteView packet) {
+void FogNodeRegistry::record_refused_check_in(const CheckIn& check_in, ByteView packet) {
   const auto known = entries_.find(check_in.node_id);
   const bool has_room =
       known == entries_.end()
@@ -81,7 +81,7 @@ void BoxRegistry::record_refused_check_in(const CheckIn& check_in, ByteView pack
   entry.is_refused = true;
 }
 
-void BoxRegistry::remove_expired(
+void FogNodeRegistry::remove_expired(
     TimePoint now, const std::function<bool(std::uint64_t node_id)>& is_first_scheduler,
     std::uint32_t site_list_version) {
   const TimePoint previous_time = std::exchange(sweep_time_, now);
@@ -102,7 +102,7 @@ void BoxRegistry::remove_expired(
   }
 }
 
-std::vector<BoxRecord> BoxRegistry::list_boxes() const {
+std::vector<BoxRecord> FogNodeRegistry::list_boxes() const {
   std::vector<BoxRecord> records;
   records.reserve(entries_.size());
   for (const auto& [node_id, entry] : entries_) {
@@ -117,7 +117,7 @@ std::vector<BoxRecord> BoxRegistry::list_boxes() const {
   return records;
 }
 
-void BoxRegistry::collect_metrics(MetricSink& sink) const {
+void FogNodeRegistry::collect_metrics(MetricSink& sink) const {
   std::map<std::string, StateCounts> counts_by_version;
   std::size_t duplicate_count = 0;
   for (const BoxRecord& record : list_boxes()) {

@@ -20,7 +20,7 @@ struct BoxRecord {
   bool is_at_fallback = false;  // Another scheduler is its first one.
 };
 
-class BoxRegistry {
+class FogNodeRegistry {
  public:
   // Returns the valid tokens of a node, the current one first.
   using TokenLister = std::function<std::vector<std::string>(std::uint64_t node_id)>;
@@ -31,8 +31,9 @@ class BoxRegistry {
   static constexpr std::size_t max_version_count = 23;
 
   // The references must outlive *this. A box with a retired token is listed, but not answered.
-  BoxRegistry(Network& network, TokenLister list_tokens,
-              const std::set<std::uint64_t>& revoked_node_ids, TokenLister list_retired_tokens = {})
+  FogNodeRegistry(Network& network, TokenLister list_tokens,
+                  const std::set<std::uint64_t>& revoked_node_ids,
+                  TokenLister list_retired_tokens = {})
       : network_(network),
         list_tokens_(std::move(list_tokens)),
         list_retired_tokens_(std::move(list_retired_tokens)),
