@@ -136,9 +136,8 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
                                                                         deficit_delay_ratio);
   if (input.supplied_count > 0) supply_time_ = now;
   window_size_.reset();
-  // Without a queue there is nothing to overflow, and random loss would stall the window. The peak
-  // shows at once that a line has recovered.
-  if (rate_ && !is_policed_)
+  // A policer drops the excess like a full queue. The peak shows at once that a line has recovered.
+  if (rate_)
     window_size_ =
         compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
   return std::exchange(requests_, {});

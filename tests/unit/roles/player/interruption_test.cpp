@@ -114,9 +114,12 @@ TEST(InterruptionTest, RepeatsTheLeaveMessagesThatWereLostWhileUdpWasBlocked) {
   ASSERT_TRUE(players.front()->notices.contains(PlayerNotice::tcp_fallback));
   for (TestNode& node : cluster.get_nodes()) node.filter_datagram = nullptr;
   cluster.run_for(9s);
-  for (TestNode* player : players) player->played_count = 0;
-  cluster.run_for(2s);
-  for (const TestNode* player : players) EXPECT_GE(player->played_count, 30);
+  for (TestNode* player : players) player->played_count = player->skipped_count = 0;
+  cluster.run_for(4s);  // About 72 chunks, of which the last may still wait for a batched repair.
+  for (const TestNode* player : players) {
+    EXPECT_GE(player->played_count, 50);
+    EXPECT_EQ(player->skipped_count, 0);
+  }
 }
 
 TEST(InterruptionTest, ExtraParityDoesNotReduceTheRepairAllowance) {

@@ -165,8 +165,7 @@ TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   EXPECT_EQ(player.renditions.back().first, 2400);
 }
 
-// journal/bugs/policed-viewer-skips-before-switch.md
-TEST(SlowLineTest, OpenBugPolicerAboveTheNextRenditionCausesNoSkip) {
+TEST(SlowLineTest, PolicerAboveTheNextRenditionCausesNoSkip) {
   int skipped_count = 0;
   for (int trial = 0; trial < 10; ++trial) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
@@ -176,7 +175,7 @@ TEST(SlowLineTest, OpenBugPolicerAboveTheNextRenditionCausesNoSkip) {
     run_with_policer(cluster, player);
     skipped_count += player.skipped_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+  EXPECT_EQ(skipped_count, 0);
 }
 
 // Limits the lines of four players on an idle cluster to 960 kbps. Returns true if `predicate`

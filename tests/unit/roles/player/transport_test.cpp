@@ -254,14 +254,13 @@ TEST_F(TransportTest, OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledU
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.skipped_count, 0), "skipped_count");
 }
 
-// journal/bugs/viewers-skip-on-sufficient-lines.md
-TEST(ThrottledUdpTest, OpenBugLimitAboveHalfTheStreamRateCausesNoSkip) {
+TEST(ThrottledUdpTest, LimitAboveHalfTheStreamRateCausesNoSkip) {
   int skipped_count = 0;
   for (const std::uint32_t fog_count : {0U, 30U}) {
     for (const double limit_mbps : {2.5, 3.0, 3.5, 3.9})
       skipped_count += count_throttled_udp_skips(limit_mbps, fog_count);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+  EXPECT_EQ(skipped_count, 0);
 }
 
 TEST_F(TransportTest, StaysOnUdpUnderRandomLoss) {
