@@ -56,10 +56,11 @@ fogrelay bench $OPTIONS --host-index I --start-time T
 fogrelay bench $OPTIONS --merge --report million.json   # With all records in one directory.
 ```
 
-The command ran at a small scale on loopback hosts, at cbcf81e0:
+The command ran at a small scale on loopback hosts, first at e584d995 and otherwise near cbcf81e0:
 
 | Run | Result |
 |---|---|
+| `--scale 0.002`, 3 hosts, the options above, no core counts | Valid, in exactly 576 s. Against the simulator: 2,088 and 2,076 of 2,400 carried, 2,696 and 2,674 skips, and a p99 of 1,679 and 1,745 ms. With 8 fog nodes per site, both break `timeliness` in the cut |
 | `--scale 0.007`, 2 hosts, K = 2, no core counts | Valid; 8,339 of 8,400 carried, and 97.0% without a skip. It took 293 s, so the clock was held for half of the time. The swarm took 2.7 ms per viewer-second and 260 KB per home. It broke `fog_stripe_revoked`, as the simulator does from 7 s on |
 | `--scale 0.005`, 4 hosts, K = 2 | Valid, but the servers collapse, also in the simulator. With 0.5% of a site's cores each operation takes 200 times as long, so this says nothing about full sites |
 
