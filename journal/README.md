@@ -340,7 +340,7 @@ model testers and a code review made at that commit.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
 - [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
 - [restarted-players-starve-in-a-full-system](bugs/restarted-players-starve-in-a-full-system.md): Players that restart together in a full system were admitted, and then skipped for 10 s.
-- [restarts-admit-further-viewers](bugs/restarts-admit-further-viewers.md): While players restart on small full edges, one or two further viewers are admitted. *Open.*
+- [restarts-admit-further-viewers](bugs/restarts-admit-further-viewers.md): While players restart on small full edges, one or two further viewers are admitted. They fit, so it is no bug.
 - [restart-skips-on-small-full-edges](bugs/restart-skips-on-small-full-edges.md): On full edges of a few streams, a restarted player can skip chunks in its first seconds. *Open.*
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.

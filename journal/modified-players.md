@@ -66,6 +66,9 @@ Those edges still answer, and serve again at once if the player makes one its ho
 | Count concurrent sessions, and end the third | Not built: a player that rotates through 300 edges never has a third for long |
 | Throttle in proportion to the overdraft | Chosen: 2.0 ± 0.1 streams with 3 to 300 edges in the counter's test, and with 4 and 8 edges in a cluster, by direct stripes or by repairs |
 
+**Wrong guess.** A burst of 40 s of one stream seemed ample. In three saved schedules, an unmodified player with 30 to 50% loss held four whole
+streams for 20 s, and lost three of them, which is a withdrawal. The burst is 120 s, which such a player reaches after about a minute.
+
 The mean holds, not each moment: the throttled edges return together for about 4 s. The expected failure had asked for at most two
 streams after 10 s. That needs a burst below one round of claims, which an honest failover exceeds, so the test now measures the mean.
 A claim also counts direct stripes over its whole interval; before, a player could release them just for the moment of the claim.

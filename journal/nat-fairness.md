@@ -37,3 +37,10 @@ audience. Its worst second directly follows the surge, in which the reserve has 
 
 **Wrong guess.** A larger gap was expected to cost less. Gaps of 6, 10 and 15 points carried 635, 632 and 631. An edge has about 50
 players of a small class, so its shares vary by 7 points, and the worst second is the end of the surge.
+
+## The reserve for growth
+
+`edge-only-surge` fell below its floor in the same days, and this rule was the suspect. With it and without it, six seeds gave the same
+counts. The cause was older: an edge withheld from expensive players the reserve for the idle slots of the fog nodes that it *feeds*, but
+its players use any. An edge with few nodes withheld nothing, and each further expensive player costs 12 others. With its players' share
+of the whole supply, the mean of the six seeds rose from 443 to 480 cheap viewers, and the expensive ones fell from 22 to 19.

@@ -23,8 +23,9 @@ constexpr std::size_t max_total_stream_count = 1'000'000;
 // repeatedly takes up to 3 streams and 1.2 home edges, but needs only those of its home edge.
 constexpr double max_sent_stream_count = 2;
 constexpr double max_home_count = 1.75;
-// A player that hears no edge requests everything from several, for up to the grace period.
-constexpr double burst_stream_seconds = 40;
+// A player that hears no edge, or loses a third of its packets, requests everything from four. It
+// can do that for a minute.
+constexpr double burst_stream_seconds = 120;
 constexpr double burst_home_seconds = 75;
 constexpr Duration max_throttle_duration = 1h;
 
@@ -99,8 +100,7 @@ StreamVerdict StreamCounter::add_claim(TimePoint now, StreamClaim& claim) {
 void StreamCounter::remove_expired(TimePoint now) {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     stream_count_ -= std::erase_if(entry->second, [&](const Stream& stream) {
-      return now - stream.update_time > stream_timeout &&
-             stream.stripe_refill_time <= now + from_seconds(burst_stream_seconds);
+      return now - stream.update_time > stream_timeout && stream.stripe_refill_time <= now;
     });
     entry = entry->second.empty() ? streams_.erase(entry) : std::next(entry);
   }

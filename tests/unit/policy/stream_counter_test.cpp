@@ -107,6 +107,14 @@ TEST(StreamCounterTest, ThrottlesALeaseToTwoStreamsOnAverageAndNeverAtItsHomeEdg
   }
 }
 
+TEST(StreamCounterTest, SilenceRestoresTheAllowanceOnlyAtItsRate) {
+  StreamCounter counter;
+  const StreamClaim claim{.stripe_count = 40 * data_stripe_count};  // The whole burst.
+  EXPECT_EQ(submit_claim(counter, {}, claim), StreamVerdict::none);
+  counter.remove_expired(TimePoint{40s});
+  EXPECT_EQ(submit_claim(counter, TimePoint{40s}, claim), StreamVerdict::excess_stripes);
+}
+
 TEST(StreamCounterTest, OneLeaseKeepsOneHomeEdge) {
   const StreamClaim home_session{.is_home = true};
   EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 16s), 4);

@@ -39,9 +39,10 @@ void JoinClasses::measure_growth(TimePoint now) {
   }
   const ByteRate growth = (rates.fog - fog_rate_samples_.front().second) *
                           to_seconds(growth_horizon) / to_seconds(growth_window);
-  projected_fog_rate_ = has_cheap_joins
-                            ? std::max(ByteRate{}, std::min(growth, rates.supply - rates.fog))
-                            : ByteRate{};
+  projected_fog_rate_ =
+      has_cheap_joins
+          ? std::max(ByteRate{}, std::min(growth, ledger_.get_player_supply() - rates.fog))
+          : ByteRate{};
 }
 
 ByteRate JoinClasses::get_required_rate(TimePoint now, JoinClass join_class,

@@ -58,7 +58,7 @@ TEST(ModifiedPlayerTest, OneLeaseTakesAtMostTwoStreamsOnAverage) {
     };
     cluster.run_for(8s);
     ASSERT_EQ(count_streams({&host}), edge_count);
-    cluster.run_for(32s);
+    cluster.run_for(72s);
     const double start_count = count_stripes(host);
     const double other_start_count = count_stripes(other_host);
     cluster.run_for(200s);
