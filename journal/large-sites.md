@@ -27,3 +27,19 @@ the site's other schedulers. The further two come from the whole cluster.
 | Planning loans | O(*n*), at most ten times a second, and at most eight requests each |
 | Distances for site probes | O(*n* log *n*) once a second |
 | A new site list | O(*n* log *n*) for the lenders. `ServerSet::set_sites` is still O(*n*²), once for each list |
+
+## 400,000 sessions
+
+```sh
+fogrelay-load large_site --client-count 400000 --seconds 90 --server-pair-count 10 --client-thread-count 10
+```
+
+Ten edges and ten schedulers run as real processes on loopback, with 40,000 scripted fog nodes. Each native session joins with its token, gets 20 tickets,
+and then sends the periodic updates, reports and searches. No stream data, feed or browser is part of it. The runs had 20 cores of a machine that other builds and simulations kept full.
+
+| Run | Joined | p99 of admission, assignment and renewal |
+|---|---|---|
+| First, with 8 client threads | 52% | 19 s, 17 s, 21 s |
+| Second | 100% | 6.1 ms, 6.3 ms, 2.8 ms |
+
+In the second run, each of the 20 servers used 19 to 26% of a core in the middle of the joins. We recorded no CPU times in the first, so its cause is unknown.

@@ -38,6 +38,25 @@ Simulator, seed 1, unlimited CPU time, one run each. `capital` has match day's m
 These pools have 10 to 13 nodes, so nearly every node is lent and the heartbeats double. In `capital` more bytes cross sites: a player
 takes a borrowed node rather than a further stripe of a local one, to spread over failure domains.
 
+## A capital on the CPU budget
+
+Match day's mix, `site_skew = 0.84` on 64 sites and 1.2 on 12, with 2 scheduler cores for 40,000 viewers and unlimited edges. One run each; none broke a promise.
+
+| Sites x viewers; joins within | Schedulers | Played share | Skip-free |
+|---|---|---|---|
+| 12 x 130; 24 s | Unlimited | 74.1% | 100% |
+| | On the budget | 54.2% | 99.87% |
+| | On the budget, with `scheduler_weight` set to their cores | 70.0% | 100% |
+| 64 x 100; 40 s | Unlimited | 75.2% | 99.92% |
+| | On the budget, with weights | 71.5% | 99.83% |
+
+**The target of one point is missed by 2.7.** The weights matter because a browser's first probe costs a WebRTC handshake at a scheduler that it picks by hash, so the smallest site
+got four times its own audience's handshakes.
+
+In the kickoff the capital's scheduler stays below 70%, and the small sites' are at 70 to 80%. Those have 30 to 60 viewers, so each operation takes about a thousand times as long as
+at a full site, while the 50 ms after which a handshake is shed and the players' timeouts stay the same. Their players then use other schedulers and direct stripes, and raises come later.
+We suspect that most of the gap is this effect of the small scale, but have not run larger sites to show it. The heartbeats of loans and the probes of unlisted browsers are real costs in it.
+
 ## Limits
 
 - Two schedulers that cannot reach each other lend nothing. A referral to a silent scheduler used to cover that.

@@ -208,10 +208,9 @@ Json run_large_site_benchmark(const Options& options) {
       std::max(session_count / sessions_per_fog_node, 40 * options.server_pair_count);
   TestCluster cluster(options);
   for (std::uint32_t site_id = 0; site_id < options.server_pair_count; ++site_id)
-    cluster.start_edge(
-        get_egress_cap(options,
-                       2.0 * static_cast<double>(session_count / options.server_pair_count)),
-        options.server_thread_count, site_id);
+    cluster.start_edge(get_egress_cap(options, 2.0 * static_cast<double>(session_count) /
+                                                   static_cast<double>(options.server_pair_count)),
+                       options.server_thread_count, site_id);
   for (std::uint32_t site_id = 0; site_id < options.server_pair_count; ++site_id)
     cluster.start_scheduler(site_id);
 

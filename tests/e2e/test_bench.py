@@ -120,10 +120,13 @@ def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count,
     metrics_path = tmp_path / "metrics.jsonl"
     exit_code, report = run_bench(tmp_path, path, "--mode", "sim", "--metrics", metrics_path)
     rows = [json.loads(line) for line in metrics_path.read_text().splitlines()]
-    busy_seconds = [
-        row["role_thread_busy_seconds_total"] for row in rows if row["source"] == f"{role}-0"
-    ]
-    assert (busy_seconds[-1] - busy_seconds[-6] > 4.5) == is_saturated
+    server_rows = [row for row in rows if row["source"] == f"{role}-0"]
+    busy_seconds = max(
+        server_rows[-1][name] - server_rows[-6][name]
+        for name in ("role_thread_busy_seconds_total", "all_cores_busy_seconds_total")
+    )
+    # A server that sheds handshakes is briefly idle after each backlog.
+    assert busy_seconds > 4 if is_saturated else busy_seconds < 1
     assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
     if not is_saturated:
         assert_promises_kept(exit_code, report)
