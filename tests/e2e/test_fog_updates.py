@@ -136,7 +136,7 @@ def test_fleet_updates_in_stages_and_only_between_matches(start_cluster, service
     operator.send_control("start-match")
     wait_for_version(nodes, NEW_VERSION, "ready")
     player = cluster.start_player()
-    wait_for_playback([player], 4)
+    wait_for_playback([player], 0.5)
     assert player.get_fog_fraction(-10) > 0.9
     assert_no_skips(player)
     assert [stop_process(node.process) for node in nodes] == [0] * 30
