@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
 constexpr Duration renewal_interval = 2s;
+constexpr Duration standby_renewal_interval = channel_idle_timeout / 2;
 // An earlier update would cost the edge more in further statuses than the saved datagram.
 constexpr Duration max_update_advance = renewal_interval / 4;
 constexpr Duration max_tick_interval = 150ms;
@@ -262,9 +263,16 @@ TimePoint EdgeClient::run_join(TimePoint now) {
 }
 
 void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges) {
-  budget_.start_tick(now);
+  const std::uint64_t stripe_count = timeline_.get_assembler().get_counters().stripe_count;
+  if (stripe_count - marked_stripe_count_ >= data_stripe_count) {
+    marked_stripe_count_ = stripe_count;
+    stripe_time_ = now;
+  }
   // A ticket is no proof of a source, so it does not end a debt.
   const bool has_debt = std::ranges::any_of(edges_, &EdgeConnection::has_debt);
+  // At edges that lack only bandwidth, a backoff would cost attempts and gain nothing.
+  const EdgeConnection& home = edges_.get_current();
+  budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_debt && home.queue_delay == 0us));
   const StripeSet connecting = has_debt ? supply.expected & ~supply.live : StripeSet{};
   fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
   const std::size_t usable_index = edges_.select_current(now);
@@ -406,7 +414,7 @@ void EdgeClient::connect_second_edge(TimePoint now) {
   for (EdgeConnection& edge : edges_) {
     if (&edge != &second_edge && !needs_all) continue;
     edge.use_time = now;
-    if (!edge.is_established() || now - edge.get_request_time() > renewal_interval)
+    if (!edge.is_established() || now - edge.get_request_time() > standby_renewal_interval)
       probe_edge(now, edge);
   }
   const std::optional<TimePoint> failure_time = edges_.find_standby_failure_time(now);
@@ -435,7 +443,9 @@ bool EdgeClient::is_supply_report_needed(const EdgeConnection& edge) const {
 bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bool is_home) const {
   const Duration stall_timeout = 3 * timeline_.get_stream().get_chunk_interval() + 60ms;
   // While the stream itself is paused, every player probes.
-  const Duration progress_age = now - timeline_.get_assembler().get_progress_time();
+  // During a backlog, stripes arrive only for chunks that a status has already named.
+  const Duration progress_age =
+      now - std::max(timeline_.get_assembler().get_progress_time(), stripe_time_);
   const bool is_stalled =
       (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
       (is_home &&

@@ -100,7 +100,7 @@ class EdgeClient {
   [[nodiscard]] bool is_update_imminent(TimePoint now) const;
   // A request that is due by this time must leave in this tick.
   [[nodiscard]] TimePoint get_request_horizon(TimePoint now) const {
-    return edges_.get_request_horizon(now) + budget_.get_batch_delay(now);
+    return edges_.get_request_horizon(now) + budget_.get_backoff(now);
   }
 
  private:
@@ -141,7 +141,9 @@ class EdgeClient {
   TimePoint start_time_ = infinite_future;  // Of the first update.
   std::uint64_t player_id_;
   std::uint32_t fog_stripe_count_ = 0;
-  std::uint64_t requested_count_ = 0;  // Stripes in repair requests.
+  std::uint64_t requested_count_ = 0;      // Stripes in repair requests.
+  std::uint64_t marked_stripe_count_ = 0;  // AssemblyCounters::stripe_count at stripe_time_.
+  TimePoint stripe_time_ = infinite_past;  // When another chunk's worth of stripes had arrived.
   std::optional<NatType> nat_type_;
   bool is_discovery_complete_ = false;
   Bitrate downlink_rate_;

@@ -10,6 +10,7 @@ namespace fogrelay::player {
 // On a long path, a handshake is repeated before its answer is due.
 inline constexpr Duration max_hello_interval = 300ms;
 inline constexpr Duration max_update_backoff = 1s;
+inline constexpr Duration min_overload_delay = 200ms;
 inline constexpr Duration max_retry_after = 5s;
 inline constexpr Duration max_rtt_excess = 200ms;  // Of another edge over the nearest one.
 
@@ -87,6 +88,12 @@ struct EdgeConnection : SiteConnection {
   [[nodiscard]] Duration get_backoff(TimePoint now) const {
     return now - receive_time < max_update_backoff ? std::min(standing_rtt, max_update_backoff)
                                                    : 0us;
+  }
+  // Statuses bypass the egress queue, so a lack of
+  // bandwidth neither delays them nor lengthens the retry time of its refusals.
+  [[nodiscard]] bool lacks_cpu_time(TimePoint now) const {
+    return get_backoff(now) - min_overload_delay > min_rtt ||
+           repair_refusal_end_time > now + min_overload_delay;
   }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
     return sequence > grant_sequence ? granted_mask : previous_mask;

@@ -25,23 +25,25 @@ void RepairScheduler::run_tick(TimePoint now) {
     if (chunk.is_known() && !chunk.header) schedule_chunk(now, sequence, chunk);
   }
   fog_.send_retransmit_requests(now);
-  if (client_.get_budget().is_batch_open() || !client_.is_discovery_complete() ||
-      limits_.window_size)
-    send_requests(now);
+  if (!awaits_batch()) send_requests(now);
+}
+
+bool RepairScheduler::awaits_batch() const {
+  const RequestBudget& budget = client_.get_budget();
+  if (budget.is_batch_open() || !client_.is_discovery_complete() || limits_.window_size)
+    return false;
+  return budget.is_backing_off() ||
+         (!plan_.empty() && std::ranges::all_of(plan_, &PlannedRepair::is_deferrable));
 }
 
 bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& planned) const {
-  const auto& [edge_index, is_catch_up, request] = planned.repair;
-  if (is_catch_up || limits_.window_size ||
-      !is_repair_deferrable(planned.chunk, count_stripes(request.mask))) {
-    return false;
-  }
+  if (!planned.is_deferrable) return false;
   // The answer must arrive before the chunk needs a channel to the second edge.
   const DeadlineEstimator& deadlines = stream_.get_deadlines();
-  const ChunkTiming timing = planned.chunk.get_timing(request.sequence);
+  const ChunkTiming timing = planned.chunk.get_timing(planned.repair.request.sequence);
   return !deadlines.is_request_due(now, timing,
                                    edges_.get_connect_horizon(now) + planned.timeout) &&
-         deadlines.estimate_slack(now, timing) - client_.get_budget().get_batch_delay(now) >
+         deadlines.estimate_slack(now, timing) >
              scale_duration(settings_.playout_deadline, 1 - max_deferred_age_ratio);
 }
 
@@ -64,7 +66,7 @@ void RepairScheduler::send_requests(TimePoint now) {
       batch.push_back({.edge_index = edge_index, .request = {.sequence = sequence}});
   }
   assembler_.get_cancellations().clear();
-  for (const auto& [repair, chunk, timeout] : plan_) {
+  for (const auto& [repair, chunk, timeout, is_deferrable] : plan_) {
     chunk.add_request(now, repair.edge_index, repair.request.mask, timeout);
     batch.push_back(repair);
   }
@@ -214,7 +216,10 @@ void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, Pendi
   const Duration timeout =
       queue_wait + std::min(edge.get_retry_timeout() + catch_up_wait,
                             std::max(slack / 4, stream_.get_min_rtt() * 5 / 4 + min_retry_margin));
-  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}}, chunk, timeout});
+  // A player that lacks a source may be refused, and then needs time to ask elsewhere.
+  const bool is_deferrable = !is_catch_up && client_.get_planner().is_complete() &&
+                             !limits_.window_size && is_repair_deferrable(chunk, missing_count);
+  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}}, chunk, timeout, is_deferrable});
   outstanding_count_ += missing_count;
 }
 

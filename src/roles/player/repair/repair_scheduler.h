@@ -29,6 +29,7 @@ class RepairScheduler {
     QueuedRepair repair;
     PendingChunk& chunk;
     Duration timeout{};
+    bool is_deferrable = false;
   };
 
   void schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
@@ -47,6 +48,8 @@ class RepairScheduler {
   // Plans a request for the stripes that `expected` lacks.
   void plan_request(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                     const StripeSet& expected, std::size_t edge_index, bool is_catch_up);
+  // True if the planned requests must wait for the next batch.
+  [[nodiscard]] bool awaits_batch() const;
   // True if the request can wait for a token of the budget without risk to its chunk.
   [[nodiscard]] bool can_defer_request(TimePoint now, const PlannedRepair& planned) const;
   // Sends all planned requests or none, so that they share their datagrams.

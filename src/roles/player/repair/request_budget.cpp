@@ -11,7 +11,8 @@ constexpr double max_backoff_ratio = 0.1;  // Of the playout deadline.
 
 }  // namespace
 
-void RequestBudget::start_tick(TimePoint now) {
+void RequestBudget::start_tick(TimePoint now, bool may_back_off) {
+  is_backing_off_ = may_back_off;
   is_batch_open_ = now >= next_batch_time_;
   const Duration interval = get_interval();
   const TimePoint backoff_time = now + (max_token_count + min_backoff_debt) * interval;

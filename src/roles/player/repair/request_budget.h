@@ -15,25 +15,28 @@ namespace fogrelay::player {
 }
 
 // An edge's CPU time depends on the number of datagrams, and hardly on the chunks that each names.
-// Within the budget, a request leaves at once. Beyond it, a request that has time waits for a token
-// or for an update. The others overdraw the budget, and leave in batches whose interval grows with
-// the debt, so late answers make the player send less often. No request is omitted.
+// Within the budget, a request leaves at once. Beyond it, a small one that has time waits for a
+// token or for an update. The others overdraw the budget. The small ones then leave in batches
+// whose interval grows with the debt, and so do all others unless the edges lack only bandwidth. No
+// request is omitted.
 class RequestBudget {
  public:
   // `settings` must outlive *this.
   explicit RequestBudget(const Settings& settings) : settings_(settings) {}
 
   // Call at the start of each tick.
-  void start_tick(TimePoint now);
+  void start_tick(TimePoint now, bool may_back_off);
   // Call for each datagram.
   void record_request(TimePoint now);
 
   [[nodiscard]] bool has_token(TimePoint now) const;
   // True if requests that cannot wait for a token may leave in this tick.
   [[nodiscard]] bool is_batch_open() const { return is_batch_open_; }
-  // The time until the next batch. A request that becomes due within it belongs to this batch.
-  [[nodiscard]] Duration get_batch_delay(TimePoint now) const {
-    return std::max(now, next_batch_time_) - now;
+  // True if large, repeated and due requests must wait for a batch too.
+  [[nodiscard]] bool is_backing_off() const { return is_backing_off_; }
+  // A request that becomes due within this time cannot wait for the next batch.
+  [[nodiscard]] Duration get_backoff(TimePoint now) const {
+    return is_backing_off_ ? std::max(now, next_batch_time_) - now : 0us;
   }
 
  private:
@@ -45,6 +48,7 @@ class RequestBudget {
   TimePoint full_time_ = infinite_past;  // When all spent tokens will have been refilled.
   TimePoint next_batch_time_ = infinite_past;
   bool is_batch_open_ = true;
+  bool is_backing_off_ = false;
 };
 
 }  // namespace fogrelay::player

@@ -12,7 +12,7 @@ namespace {
 int send_in_each_batch(RequestBudget& budget, TimePoint& now, Duration duration) {
   int datagram_count = 0;
   for (const TimePoint end_time = now + duration; now < end_time; now += 10ms) {
-    budget.start_tick(now);
+    budget.start_tick(now, /*may_back_off=*/true);
     if (!budget.is_batch_open()) continue;
     budget.record_request(now);
     ++datagram_count;
@@ -37,11 +37,24 @@ TEST(RequestBudgetTest, BacksOffToATenthOfTheDeadlineAndRecovers) {
   TimePoint now{10s};
   (void)send_in_each_batch(budget, now, 2s);
   EXPECT_NEAR(send_in_each_batch(budget, now, 10s), 52, 2);
-  EXPECT_LE(budget.get_batch_delay(now), settings.playout_deadline / 10);
+  EXPECT_LE(budget.get_backoff(now), settings.playout_deadline / 10);
   now += 5 * settings.repair_interval;
-  budget.start_tick(now);
+  budget.start_tick(now, /*may_back_off=*/true);
   EXPECT_TRUE(budget.has_token(now));
-  EXPECT_EQ(budget.get_batch_delay(now), 0us);
+  EXPECT_EQ(budget.get_backoff(now), 0us);
+}
+
+TEST(RequestBudgetTest, DueRequestsBackOffOnlyIfAllowed) {
+  const Settings settings;
+  RequestBudget budget{settings};
+  TimePoint now{10s};
+  for (int index = 0; index < 10; ++index) budget.record_request(now);
+  budget.start_tick(now, /*may_back_off=*/false);
+  EXPECT_EQ(budget.get_backoff(now), 0us);
+  now += 50ms;
+  budget.start_tick(now, /*may_back_off=*/true);
+  EXPECT_FALSE(budget.is_batch_open());
+  EXPECT_EQ(budget.get_backoff(now), 150ms);
 }
 
 TEST(RequestBudgetTest, ZeroIntervalLimitsNothing) {
@@ -106,13 +119,15 @@ TEST_F(BatchedRepairTest, ZeroIntervalRequestsEachLossAtOnce) {
   EXPECT_LT(player.max_delay, 400ms);
 }
 
-TEST_F(BatchedRepairTest, PlayerWhoseRepairsNeverArriveBacksOff) {
+// Without a backoff, the player sends two edges over 30 datagrams a second.
+TEST_F(BatchedRepairTest, PlayerBacksOffFromEdgesThatAnswerLate) {
   TestNode& player = add_playing_player({});
+  for (TestNode* edge : cluster->get_edges()) edge->access_delay = 200ms;
   player.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     return !packet || (!packet->header.is_repair && packet->header.stripe_index != 0);
   };
-  cluster->run_for(4s);
+  cluster->run_for(6s);
   request_count = 0;
   cluster->run_for(4s);
   EXPECT_GT(player.skipped_count, 0);
