@@ -227,7 +227,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     // Without live stripes, the window and not the line may be what limits the rate.
     const Bitrate estimate = rate_.value_or(Bitrate{});
     Bitrate min_rate = input.supplied_count == 0 ? scale_rate(estimate, 0.5) : Bitrate{};
-    if (queue_meter_.get_drain_rate(sample.start_time) > scale_rate(estimate, min_own_queue_share))
+    // The window keeps catch-up from displacing live stripes, so their loss has another cause.
+    const bool loses_live_stripes = input.supplied_count > 0 && sample.loss >= min_loss;
+    if (!loses_live_stripes &&
+        queue_meter_.get_drain_rate(sample.start_time) > scale_rate(estimate, min_own_queue_share))
       min_rate = std::max(min_rate, get_retained_rate(now, sample.peak_rate));
     // A line that delivers most of its peak to this viewer is not shared, unless it is about to
     // skip.
