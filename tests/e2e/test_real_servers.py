@@ -3,12 +3,10 @@
 import json
 
 import pytest
-from open_bugs import OpenBugError
 from processes import FOGRELAY, REPOSITORY, run_command
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="servers-saturate-on-match-day.md")
 def test_real_servers_keep_the_promises_in_the_kickoff(tmp_path):
     text = (REPOSITORY / "scenarios/match-day-real-servers.toml").read_text()
     scenario_path, report_path = tmp_path / "kickoff.toml", tmp_path / "report.json"
@@ -17,5 +15,5 @@ def test_real_servers_keep_the_promises_in_the_kickoff(tmp_path):
     run_command(FOGRELAY, "bench", scenario_path, *options, check=False, timeout_s=900)
     report = json.loads(report_path.read_text())
     assert report["valid"], report["invalid_reason"]
-    if any(report["violations"].values()):
-        raise OpenBugError(f"violations are {report['violations']}")
+    assert not any(report["violations"].values()), report["violations"]
+    assert report["edge"]["requests_per_viewer_s"]["worst_second"] <= 5
