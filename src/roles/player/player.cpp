@@ -9,8 +9,8 @@
 #include "roles/player/match_follower.h"
 #include "roles/player/renditions/link_prober.h"
 #include "roles/player/renditions/rendition_switcher.h"
-#include "roles/player/repair/deadline_guard.h"
 #include "roles/player/repair/repair_scheduler.h"
+#include "roles/player/repair/request_hedger.h"
 #include "roles/player/status_notices.h"
 
 namespace fogrelay::player {
@@ -141,7 +141,7 @@ class PlayerImpl final : public Session {
           now, link_.is_insufficient() ? idle_poll_interval : fetch_poll_interval);
     }
     client_.run_tick(now, planned_supply_,
-                     DeadlineGuard{timeline_.get_current(), client_}.select_stream_edges(now));
+                     RequestHedger{timeline_.get_current(), client_}.select_stream_edges(now));
     report_starvation(now);
     request_repairs(now);
     can_defer_tick_ = client_.is_discovery_complete() && has_connected && !is_busy();
@@ -312,13 +312,13 @@ class PlayerImpl final : public Session {
     if (Subscription* previous = timeline_.find_previous()) {
       RepairScheduler{settings_, *previous, client_, {infinite_past, limits.window_size}}.run_tick(
           now);
-      DeadlineGuard{*previous, client_}.run_tick(now);
+      RequestHedger{*previous, client_}.run_tick(now);
       if (limits.window_size)
         *limits.window_size -= std::min(*limits.window_size, previous->count_missing_stripes());
     }
     if (!link_.is_insufficient())
       RepairScheduler{settings_, timeline_.get_current(), client_, limits}.run_tick(now);
-    DeadlineGuard{timeline_.get_current(), client_}.run_tick(now);
+    RequestHedger{timeline_.get_current(), client_}.run_tick(now);
   }
 
   void run_fog_tick(TimePoint now) {
@@ -371,7 +371,7 @@ class PlayerImpl final : public Session {
   void change_transport(TimePoint now) {
     for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
       if (subscription != nullptr && lease_.is_active())
-        DeadlineGuard{*subscription, client_}.prepare_reconnect(now);
+        RequestHedger{*subscription, client_}.prepare_reconnect(now);
     }
     reconnect_edges(now);
     // A line that is policed on both transports is the same on both.

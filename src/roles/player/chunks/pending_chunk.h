@@ -112,7 +112,7 @@ enum class AuditState : std::uint8_t {
   abandoned,  // No time was left for it, so all stripes are requested from edges.
 };
 
-// What DeadlineGuard had done for a chunk when it was skipped. The first three are the reasons for
+// What RequestHedger had done for a chunk when it was skipped. The first three are the reasons for
 // which a skip can lack evidence.
 enum class SkipEvidence : std::uint8_t {
   missing_key,  // The chunk was verified, but no edge sent its content key.

@@ -233,14 +233,14 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
 
 TimePoint EdgeClient::run_join(TimePoint now) {
   TimePoint next_time = infinite_future;
-  bool should_ask = true;
+  bool should_request = true;
   TimePoint failure_time = infinite_past;  // When the latest edge fell silent.
   for (const EdgeConnection& edge : edges_) {
     if (!edge.is_silent(now)) continue;
     failure_time = std::max(failure_time, now - edge.get_silence(now));
   }
   for (EdgeConnection& edge : edges_) {
-    const bool is_first_request = !edge.is_home && should_ask;
+    const bool is_first_request = !edge.is_home && should_request;
     // An edge that said to wait may have failed together with another.
     const bool needs_probe = !edge.is_awaiting_status && edge.get_request_time() < failure_time;
     if (is_first_request || (edge.is_home && (needs_probe || now >= edge.get_due_time(now)))) {
@@ -256,7 +256,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
     }
     if (!edge.is_home) break;
     // The next edge is asked once this one has said to wait, or is slow to answer.
-    should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.get_retry_timeout();
+    should_request = !edge.is_awaiting_status || now >= edge.use_time + edge.get_retry_timeout();
     next_time = std::min(next_time, edge.get_due_time(now));
   }
   return next_time;

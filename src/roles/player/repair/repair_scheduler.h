@@ -13,7 +13,7 @@ struct RepairLimits {
 };
 
 // It asks the cheapest source that can answer in time: the stripe's fog node, then the home edge,
-// then its alternative. This is an optimization: DeadlineGuard keeps the promise.
+// then its alternative. This is an optimization: RequestHedger keeps the promise.
 class RepairScheduler {
  public:
   // The references must outlive *this.

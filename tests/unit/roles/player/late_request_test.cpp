@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "roles/player/renditions/rendition_switcher.h"
-#include "roles/player/repair/deadline_guard.h"
+#include "roles/player/repair/request_hedger.h"
 #include "support/recording_network.h"
 
 namespace fogrelay::player {
@@ -67,7 +67,7 @@ TEST_F(LateRequestTest, GrantThatWasRequestedAfterTheStatusReplacesNoRepair) {
   EdgeConnection& edge = edges.front();
   edge.sent_mask = edge.granted_mask = all_data_stripes_mask;
   edge.growth_time = TimePoint{10s + rtt / 2};  // The status starts a tick at the same time.
-  DeadlineGuard{subscription, client}.run_tick(TimePoint{11700ms});
+  RequestHedger{subscription, client}.run_tick(TimePoint{11700ms});
   EXPECT_EQ(timeline.get_assembler().get_chunks().at(make_sequence(99)).get_requested_mask(),
             all_data_stripes_mask);
 }

@@ -27,13 +27,13 @@ struct EdgeEvidence {
 // edges. A refusal in force replaces the request to the edge that sent it. A chunk is due once a
 // later request might miss the earliest deadline that the chunk can have.
 //
-// The guard reads only facts: bounds on deadlines, received stripes, requests, grants and refusals.
+// It reads only facts: bounds on deadlines, received stripes, requests, grants and refusals.
 // A prediction of which stripes will arrive sets only a request's priority, so an error in
 // RepairScheduler can cost bytes or delay, but cannot break the promise.
-class DeadlineGuard {
+class RequestHedger {
  public:
   // The references must outlive *this.
-  DeadlineGuard(Subscription& subscription, EdgeClient& client)
+  RequestHedger(Subscription& subscription, EdgeClient& client)
       : subscription_(subscription), client_(client) {}
 
   // Call in every tick with an active lease, after anything that cancels requests.
@@ -47,9 +47,9 @@ class DeadlineGuard {
  private:
   // A chunk is due if its request must leave by `horizon`. With `counts_grants`, granted direct
   // stripes count as requested.
-  void guard_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
-  void guard_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
-  void guard_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool counts_grants);
+  void hedge_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
+  void hedge_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
+  void hedge_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool counts_grants);
 
   Subscription& subscription_;
   EdgeClient& client_;

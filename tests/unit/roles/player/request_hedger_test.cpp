@@ -1,4 +1,4 @@
-#include "roles/player/repair/deadline_guard.h"
+#include "roles/player/repair/request_hedger.h"
 
 #include <gtest/gtest.h>
 
@@ -22,7 +22,7 @@ std::vector<StripeMask> request_due_stripes(const StripeSet& received,
   return masks;
 }
 
-TEST(DeadlineGuardTest, RequestsADueChunkInFullFromTwoEdgesThatAreNotRefusing) {
+TEST(RequestHedgerTest, RequestsADueChunkInFullFromTwoEdgesThatAreNotRefusing) {
   constexpr EdgeEvidence selected{.is_selected = true};
   constexpr EdgeEvidence refusing{.is_selected = true, .is_refusing = true};
   constexpr EdgeEvidence other;
@@ -64,7 +64,7 @@ TEST(DeadlineGuardTest, RequestsADueChunkInFullFromTwoEdgesThatAreNotRefusing) {
   }
 }
 
-TEST(DeadlineGuardTest, OneEdgeOrAPartialRequestIsNoEvidence) {
+TEST(RequestHedgerTest, OneEdgeOrAPartialRequestIsNoEvidence) {
   const std::vector<std::vector<EdgeEvidence>> rows{
       {{.requested_mask = 0b11}, {}},
       {{.is_refusing = true}, {}},
@@ -77,7 +77,7 @@ TEST(DeadlineGuardTest, OneEdgeOrAPartialRequestIsNoEvidence) {
   }
 }
 
-TEST(DeadlineGuardTest, OneTickYieldsEvidenceInAnyStateAndTheNextRequestsNothing) {
+TEST(RequestHedgerTest, OneTickYieldsEvidenceInAnyStateAndTheNextRequestsNothing) {
   Random random{expand_test_seed(1)};
   const auto generate_mask = [&] {
     return static_cast<StripeMask>(random.generate_integer() & random.generate_integer() &
@@ -104,7 +104,7 @@ struct EvidenceSink final : MetricSink {
   std::map<std::string, double> counts;
 };
 
-TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSendsOtherChunks) {
+TEST(RequestHedgerTest, AsksASecondEdgeAlthoughTheFirstSendsOtherChunks) {
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
   cluster.run_for(3s);
@@ -131,7 +131,7 @@ TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSendsOtherChunks) {
   EXPECT_EQ(sink.counts, (std::map<std::string, double>{{"asked", 1}}));
 }
 
-TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSeemsToHaveABacklog) {
+TEST(RequestHedgerTest, AsksASecondEdgeAlthoughTheFirstSeemsToHaveABacklog) {
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
   cluster.run_for(3s);
@@ -149,7 +149,7 @@ TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSeemsToHaveABacklog) {
   EXPECT_EQ(player.skipped_count, 0);
 }
 
-TEST(DeadlineGuardTest, CountsTheSkipsOfASuspendedPlayerAsUnseen) {
+TEST(RequestHedgerTest, CountsTheSkipsOfASuspendedPlayerAsUnseen) {
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
   cluster.run_for(3s);

@@ -1,4 +1,4 @@
-#include "roles/player/repair/deadline_guard.h"
+#include "roles/player/repair/request_hedger.h"
 
 #include <algorithm>
 
@@ -46,21 +46,21 @@ StripeMask choose_due_stripes(const StripeSet& received, std::span<const EdgeEvi
   return take_preferred_stripes(candidates, preferred_mask, count_unrequested(received, edge));
 }
 
-void DeadlineGuard::run_tick(TimePoint now) {
-  guard_chunks(now, client_.get_request_horizon(now), /*counts_grants=*/is_current_);
+void RequestHedger::run_tick(TimePoint now) {
+  hedge_chunks(now, client_.get_request_horizon(now), /*counts_grants=*/is_current_);
 }
 
-void DeadlineGuard::prepare_reconnect(TimePoint now) {
-  guard_chunks(now, edges_.get_reconnect_horizon(now), /*counts_grants=*/false);
+void RequestHedger::prepare_reconnect(TimePoint now) {
+  hedge_chunks(now, edges_.get_reconnect_horizon(now), /*counts_grants=*/false);
 }
 
-EdgeSelection DeadlineGuard::select_stream_edges(TimePoint now) const {
+EdgeSelection RequestHedger::select_stream_edges(TimePoint now) const {
   return subscription_.is_position_stale(edges_.get_request_horizon(now))
              ? edges_.choose_hedge_edges(now)
              : EdgeSelection{};
 }
 
-void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
+void RequestHedger::hedge_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
   const StreamInfo& stream = subscription_.get_stream();
   const DeadlineEstimator& deadlines = stream.get_deadlines();
   // Any chunk that no edge has searched for a keyframe may be the start.
@@ -79,15 +79,15 @@ void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_g
     // Nothing is on its way to a line that is below the lowest rendition, so nothing is gained by
     // waiting.
     if (client_.is_downlink_slow() || deadlines.is_request_due(now, timing, horizon))
-      guard_chunk(now, sequence, chunk, counts_grants);
+      hedge_chunk(now, sequence, chunk, counts_grants);
   }
   // On a narrow line, second copies of the direct stripes would keep the queue full.
-  guard_unannounced_chunks(now, horizon, counts_grants && client_.is_downlink_narrow());
+  hedge_unannounced_chunks(now, horizon, counts_grants && client_.is_downlink_narrow());
   client_.send_repairs(now, stream.get_track_id(), batch_, queue_weight);
   if (needs_second_edge) client_.connect_second_edge(now);
 }
 
-void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
+void RequestHedger::hedge_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
   for (const SequenceNumber sequence :
        subscription_.take_unannounced_chunks(horizon, !client_.is_downlink_slow())) {
     const auto& chunks = subscription_.get_assembler().get_chunks();
@@ -102,7 +102,7 @@ void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon, b
   }
 }
 
-void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+void RequestHedger::hedge_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                                 bool counts_grants) {
   // No time is left to find out which stripes are corrupt.
   if (chunk.needs_audit()) subscription_.get_assembler().abandon_audit(sequence, chunk);
