@@ -78,6 +78,32 @@ def test_admission_outlasts_an_ad_break_from_another_host(internet):
         assert viewer.read_record("events") == []
 
 
+def test_edge_chooses_no_video_that_the_player_cannot_play(internet):
+    broadcast = Broadcast(internet, "shaka_hls", rates_kbps=(1200, 400))
+    with LoaderViewer(broadcast, internet.add_home(), "chromium") as viewer:
+        viewer.open_page(delay_s=3)
+        viewer.wait_for_state("delivering")
+        viewer.wait_for_video("video0")
+        viewer.execute_script("window.player.configure('restrictions.maxBandwidth', 800000)")
+        viewer.wait_until_cdn_is_unused()
+        _, lower = viewer.execute_script("return window.gateway.getStreams()[0].renditions")
+        assert viewer.get_statistics()["bitrateKbps"] == lower["bitrateKbps"]
+
+
+@pytest.mark.parametrize("player", ["hlsjs", "shaka_hls"])
+def test_operators_limit_lowers_the_rendition_in_an_outage(internet, player):
+    arguments = ["--set", "cdn_max_bitrate_kbps=800"]
+    broadcast = Broadcast(internet, player, rates_kbps=(1200, 400), arguments=arguments)
+    with LoaderViewer(broadcast, internet.add_home(), "chromium") as viewer:
+        viewer.open_page(delay_s=3)
+        viewer.wait_for_state("delivering")
+        viewer.wait_for_video("video0")
+        kill_servers(broadcast.cluster)
+        viewer.wait_for_video("video1")
+        viewer.execute_script("window.gateway.destroy()")
+        viewer.wait_for_video("video0")
+
+
 READ_SCRIPT = """const [url, headers] = arguments;
     const result = (window.result = {size: 0});
     window.gateway.fetch(url, {headers}).then(async (response) => {

@@ -56,9 +56,12 @@ def test_page_detects_the_format_and_continues_from_the_cdn(internet):
         viewer.play_video(1)
 
 
-def test_page_plays_without_a_cdn(internet):
-    broadcast = Broadcast(internet, "shaka_dash", "cenc")
-    with PageViewer(broadcast, internet.add_home(), "firefox") as viewer:
+@pytest.mark.parametrize(
+    ("player", "browser_name"), [("shaka_dash", "firefox"), ("shaka_hls", "chromium")]
+)
+def test_page_plays_without_a_cdn(internet, player, browser_name):
+    broadcast = Broadcast(internet, player, "cenc")
+    with PageViewer(broadcast, internet.add_home(), browser_name) as viewer:
         viewer.publish_site({"shaka": DRM_SETTINGS})
         viewer.get(f"{viewer.cdn.url}/index.html?cmaf=1")
         viewer.wait_for_state("playing")
