@@ -11,6 +11,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [wire-format](wire-format.md): Why a stripe packet has a nine-byte header, and how the erasure code works.
 - [chunk-packing](chunk-packing.md): Lossless packing of MPEG-TS by its structure, instead of zstd.
 - [cdn-fallback](cdn-fallback.md): The CDN as the way back, without any edge.
+- [cmaf-loaders](cmaf-loaders.md): Loaders for hls.js, Shaka Player and dash.js, and their stalls.
 - [cmaf-object-identity](cmaf-object-identity.md): Versions of objects across restarts of a packager, and media that stays on the CDN.
 - [cmaf-push-ingest](cmaf-push-ingest.md): Uploads from a packager, followed by the code that pulls.
 - [cmaf-track-format](cmaf-track-format.md): Carrying a packager's HLS and DASH objects byte for byte.
