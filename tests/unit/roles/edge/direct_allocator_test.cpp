@@ -217,6 +217,32 @@ TEST_F(DirectAllocatorTest, ThrottledLeaseGetsStripesOnlyFromItsHomeEdge) {
   EXPECT_EQ(request_stripes(0, 20).direct_mask, make_mask(20));
 }
 
+// The predecessor has all the free stripes of this edge, which is not its home edge.
+TEST_F(DirectAllocatorTest, LeaseOfARestartFreesTheStripesOfASilentPredecessor) {
+  set_feed_stripes(970);
+  sessions.get_session(0).lease_issuer.player_id = 7;
+  request_stripes(0, 20);
+  const std::uint64_t viewer_id = context.server.get_peer(0).id;
+  const Duration renewal_time = context.config.get_wall_time(now);
+  context.server.close_channel(now, 0);
+  sessions.detach_session(0);
+  open_viewer_channel(now += 3s, context, network, 0);
+  ASSERT_TRUE(sessions.attach_session(now, 0, {.player_id = 8}));
+  const auto adopt_lease = [&](std::uint64_t predecessor_id, Duration start_time) {
+    sessions.apply_event(now, 0, event::End{});
+    const Bytes lease =
+        issue_lease(context.config.keys->get_secret(), {.viewer_id = viewer_id,
+                                                        .expiry = renewal_time + 1h,
+                                                        .start_time = start_time,
+                                                        .predecessor_player_id = predecessor_id});
+    EXPECT_TRUE(sessions.adopt_lease(now, 0, context.tracks.add_track({}), lease));
+    return count_stripes(request_stripes(0, 20).direct_mask);
+  };
+  EXPECT_EQ(adopt_lease(0, renewal_time + 3s), 0);
+  EXPECT_EQ(adopt_lease(7, renewal_time - 1s), 0);  // It has renewed since the takeover.
+  EXPECT_EQ(adopt_lease(7, renewal_time + 3s), 20);
+}
+
 TEST_F(DirectAllocatorTest, HoldsTheSlotsOfAnAbsentPlayerForTheGracePeriod) {
   set_feed_stripes(970);
   request_stripes(0, 20);
