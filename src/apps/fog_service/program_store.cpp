@@ -71,7 +71,7 @@ std::optional<std::filesystem::path> ProgramStore::record_start() {
       if (!has_program(state_.selected_hash)) throw std::runtime_error("its file is damaged");
       if (state_.start_count >= max_start_count)
         throw std::runtime_error(fmt::format("it has ended {} times", state_.start_count));
-      const std::filesystem::path path = get_program_path(state_.selected_hash);
+      std::filesystem::path path = get_program_path(state_.selected_hash);
       std::filesystem::permissions(path, std::filesystem::perms::owner_all);
       State state = state_;
       ++state.start_count;
