@@ -210,7 +210,8 @@ Budget Ledger::get_budget(Demand demand) const {
   // NATs may concentrate the load on few nodes. That is no commitment, since nodes that have just
   // returned are idle too.
   const ByteRate reserve = get_reserve();
-  const ByteRate concentration_reserve = get_reserve(std::max(cut_excess_, load_excess_)) - reserve;
+  const ByteRate concentration_reserve =
+      get_reserve(std::max(cut_excess_, load_excess_)) - get_whole_reserve();
   LoadSnapshot snapshot{
       .conditions = conditions_,
       .capacity = capacity_,
@@ -302,7 +303,10 @@ ByteRate Ledger::get_entitlement_reserve() const {
   const ByteRate lost_fog_rate =
       are_fog_stripes_verified_ ? ByteRate{} : clamp_to_positive(rates_.fog - get_player_supply());
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.
-  return lacking_rate - fog_rate + fog_rate * (get_cut_ratio() + settings_.repair_reserve) +
+  return lacking_rate - fog_rate +
+         fog_rate * (std::max(get_cut_ratio(),
+                              rates_.held_fog > rates_.fog ? fog_loss_reserve_ + cut_excess_ : 0) +
+                     settings_.repair_reserve) +
          clamp_to_positive(rates_.paused - get_reserve() * max_paused_share) +
          get_stopped_feed_rate() + forgotten_rate_ + lost_fog_rate;
 }

@@ -112,6 +112,8 @@ class Ledger {
   void set_conditions(TimePoint now, const EdgeConditions& conditions);
   // What switches in progress take only until their players have found fog nodes.
   void set_switching_rate(ByteRate rate) { switching_rate_ = rate; }
+  // Raises may use this much of the reserve for a cut, because revocations would return it.
+  void set_lent_reserve(ByteRate rate) { lent_reserve_ = rate; }
   void set_capacity(ByteRate capacity) { capacity_ = capacity; }
   // Applies to all present reservations of the track too.
   void set_stripe_rate(TrackId track_id, ByteRate stripe_rate);
@@ -166,10 +168,13 @@ class Ledger {
   }
   [[nodiscard]] ByteRate get_margin() const { return capacity_ * settings_.edge_margin; }
   [[nodiscard]] ByteRate get_admission_capacity() const { return capacity_ - get_margin(); }
-  [[nodiscard]] ByteRate get_reserve() const { return get_reserve(cut_excess_); }
+  [[nodiscard]] ByteRate get_reserve() const {
+    return clamp_to_positive(get_whole_reserve() - lent_reserve_);
+  }
+  [[nodiscard]] ByteRate get_whole_reserve() const { return get_reserve(cut_excess_); }
   // The reserve for a cut, as a share of what fog nodes supply.
   [[nodiscard]] double get_cut_ratio() const {
-    return rates_.fog > ByteRate{1} ? get_reserve() / rates_.fog : fog_loss_reserve_;
+    return rates_.fog > ByteRate{1} ? get_whole_reserve() / rates_.fog : fog_loss_reserve_;
   }
   // The measured repairs, as a share of what players receive.
   [[nodiscard]] double get_repair_ratio() const {
@@ -246,6 +251,7 @@ class Ledger {
   int starved_count_ = 0;
   std::map<std::int64_t, int> lease_counts_by_renewal_;  // By the index of the renewal's interval.
   ByteRate switching_rate_;
+  ByteRate lent_reserve_;
   ByteRate successor_rate_;  // These three decay.
   ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
   ByteRate joined_rate_;

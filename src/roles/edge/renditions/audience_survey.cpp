@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "policy/join_room.h"
-
 namespace fogrelay::edge {
 namespace {
 
@@ -71,7 +69,8 @@ void AudienceSurvey::add_switch(const EdgeSession& session, ByteRate reserved_ra
 }
 
 AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessions& sessions,
-                               const TrackSwitcher& switcher, const JoinClasses& join_classes) {
+                               const TrackSwitcher& switcher, const JoinClasses& join_classes,
+                               double fog_edge_share) {
   AudienceSurvey survey{.headroom = ledger.get_steady_headroom()};
   for (PeerIndex peer = 0; peer < sessions.get_direct_grants().size(); ++peer) {
     const EdgeSession& session = sessions.get_session(peer);
@@ -83,7 +82,7 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
 
     const Usage& usage = session.supply.get_usage();
     const std::uint32_t direct_count = usage.stripe_counts.direct;
-    const double class_share = join_classes.is_expensive(session.join_class) ? 1 : cheap_edge_share;
+    const double class_share = join_classes.is_expensive(session.join_class) ? 1 : fog_edge_share;
     const double edge_share = std::max(class_share, 1.0 * direct_count / data_stripe_count);
     if (session.is_settling(now) && !session.has_shortfall()) {
       const ByteRate present_rate = ledger.get_stripe_rate(usage.track_id) * usage.weight *

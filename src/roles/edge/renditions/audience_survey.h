@@ -50,9 +50,11 @@ struct AudienceSurvey {
   }
 };
 
+// `fog_edge_share` is the SwitchCandidate::edge_share of a player that finds fog nodes.
 [[nodiscard]] AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger,
                                              PlayerSessions& sessions,
                                              const TrackSwitcher& switcher,
-                                             const JoinClasses& join_classes);
+                                             const JoinClasses& join_classes,
+                                             double fog_edge_share);
 
 }  // namespace fogrelay::edge

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "policy/join_room.h"
+
 namespace fogrelay::edge {
 namespace {
 
@@ -23,7 +25,14 @@ constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for sw
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
 // An edge that could replace this share of its players' fog stripes needs no keyframe hold.
 constexpr double max_replaced_fog_share = 0.5;
+// While players hold keyframes and fog slots are idle, a raise reserves this share of its stream,
+// and the edge keeps this share of the increase. See journal/step-down.md.
+constexpr double held_raise_edge_share = 0.15;
+constexpr double idle_fog_edge_share = 0.08;
+// On a smaller edge, the demands of a few raises do not average out.
+constexpr double min_overcommit_stream_count = 15;
 // These are shares of the reserve.
+constexpr double max_lent_share = 0.6;
 constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
 constexpr double min_cut_share = 0.25;
 constexpr double cut_growth_share = 0.15;  // After the onset, as further nodes fail.
@@ -123,18 +132,23 @@ std::optional<AudienceReport> RenditionPlanner::get_report() const {
                         .covered_count = is_restoration_covered_ ? survey_.lowered_count : 0};
 }
 
+ByteRate RenditionPlanner::estimate_capacity(double cut_ratio) const {
+  const AudienceReport own = get_report().value_or(AudienceReport{});
+  const double repair_ratio =
+      std::max(context_.settings.repair_reserve,
+               std::min(context_.ledger.get_repair_ratio(), max_planned_repair_ratio));
+  return get_viewer_capacity(to_byte_rate(own.edge_rate) + to_byte_rate(remote_.report.edge_rate),
+                             to_byte_rate(own.fog_rate) + to_byte_rate(remote_.report.fog_rate),
+                             cut_ratio, repair_ratio);
+}
+
 Audience RenditionPlanner::estimate_audience() const {
   const Ledger& ledger = context_.ledger;
   const AudienceReport own = get_report().value_or(AudienceReport{});
   const auto sum_rates = [&](Bitrate AudienceReport::*rate) {
     return to_byte_rate(own.*rate) + to_byte_rate(remote_.report.*rate);
   };
-  const double repair_ratio =
-      std::max(context_.settings.repair_reserve,
-               std::min(ledger.get_repair_ratio(), max_planned_repair_ratio));
-  return {.capacity = get_viewer_capacity(sum_rates(&AudienceReport::edge_rate),
-                                          sum_rates(&AudienceReport::fog_rate),
-                                          ledger.get_cut_ratio(), repair_ratio),
+  return {.capacity = estimate_capacity(ledger.get_cut_ratio()),
           .admitted_rate = sum_rates(&AudienceReport::admitted_rate),
           .playing_rate = sum_rates(&AudienceReport::playing_rate),
           .lowered_rate = sum_rates(&AudienceReport::lowered_rate),
@@ -161,22 +175,26 @@ bool RenditionPlanner::has_idle_fog() const {
 
 ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
                                                 const EdgeTrack& track) const {
-  return get_raise_budget(audience, track.stream->renditions.back()->get_stream_rate()) *
+  const Ledger& ledger = context_.ledger;
+  const double kept_share =
+      ledger.get_reserve() / std::max(ByteRate{1}, ledger.get_whole_reserve());
+  Audience raised_audience = audience;
+  raised_audience.capacity = estimate_capacity(ledger.get_cut_ratio() * kept_share);
+  return get_raise_budget(raised_audience, track.stream->renditions.back()->get_stream_rate()) *
          get_own_share(audience);
 }
 
 // A revocation needs nothing but a keyframe, so no state of the edge blocks it.
 void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (context_.tracks.get_tracks().size() == 1) return;
-  const Ledger& ledger = context_.ledger;
-  context_.should_hold_keyframes =
-      !context_.settings.low_delay &&
-      ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
+  update_step_down();
   Audience audience = estimate_audience();
   // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
   const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
   switcher_.update_switches(now, std::min(spare_rate * raise_gain, survey_.headroom));
-  survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_);
+  survey_ = survey_audience(
+      now, context_.ledger, sessions_, switcher_, join_classes_,
+      can_overcommit() && has_fog_room({}) ? idle_fog_edge_share : cheap_edge_share);
   context_.ledger.set_switching_rate(survey_.get_temporary_rate());
   measure_growth(now);
   update_cut_rate(now);
@@ -191,6 +209,22 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   audience = estimate_audience();
   revoke_raises(now, audience);
   if (!has_debt() && waiting_count_ == 0) raise_players(now, audience);
+}
+
+bool RenditionPlanner::can_overcommit() const {
+  return context_.should_hold_keyframes &&
+         context_.ledger.get_capacity() >=
+             context_.tracks.get_largest_track().get_stream_rate() * min_overcommit_stream_count;
+}
+
+void RenditionPlanner::update_step_down() {
+  Ledger& ledger = context_.ledger;
+  context_.should_hold_keyframes =
+      !context_.settings.low_delay &&
+      ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
+  ledger.set_lent_reserve(can_overcommit() ? std::min(ledger.get_whole_reserve() * max_lent_share,
+                                                      survey_.revocable_rate / 2)
+                                           : ByteRate{});
 }
 
 void RenditionPlanner::measure_growth(TimePoint now) {
@@ -215,6 +249,21 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
   }
 }
 
+bool RenditionPlanner::has_fog_room(ByteRate increase) const {
+  const Ledger& ledger = context_.ledger;
+  return ledger.get_rates().playing - ledger.get_rates().direct + survey_.playing_change +
+             increase <=
+         ledger.get_player_supply() * max_in_place_utilization;
+}
+
+// Together, the fog nodes go on carrying what the player had from them. If one player gets less, it
+// can step down at its held keyframe.
+double RenditionPlanner::get_switch_share(const SwitchCandidate& candidate,
+                                          const EdgeTrack& target) const {
+  if (!context_.should_hold_keyframes || candidate.edge_share > in_place_edge_share) return 1;
+  return 1 - candidate.track->get_stream_rate() / target.get_stream_rate();
+}
+
 void RenditionPlanner::restore_players(TimePoint now) {
   const Ledger& ledger = context_.ledger;
   Audience audience = estimate_audience();
@@ -233,9 +282,8 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
     const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();
     const bool is_covered = increase <= spare_rate;
-    const bool keeps_fog_nodes = !is_behind && candidate.edge_share <= in_place_edge_share &&
-                                 ledger.get_rates().playing + survey_.playing_change + increase <=
-                                     ledger.get_player_supply() * max_in_place_utilization;
+    const bool keeps_fog_nodes =
+        !is_behind && candidate.edge_share <= in_place_edge_share && has_fog_room(increase);
     ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate /
                                               (keeps_fog_nodes ? in_place_edge_share : 1.0) -
                                           unfilled_rate
@@ -248,8 +296,10 @@ void RenditionPlanner::restore_players(TimePoint now) {
           to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
           ledger.get_stripe_rate(usage.track_id) * (has_waited ? usage.stripe_counts.fog : 0);
     }
-    if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
-    start_switch(now, candidate, *target);
+    const double edge_share =
+        is_covered && !keeps_fog_nodes ? get_switch_share(candidate, *target) : 1;
+    if (switcher_.get_reserved_rate(candidate.peer, *target, edge_share) > free_rate) return;
+    start_switch(now, candidate, *target, edge_share);
     spare_rate -= increase;
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;
@@ -333,7 +383,13 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
           ? ByteRate{}
           : get_own_raise_budget(audience, *survey_.raisable.front().track) * raise_gain;
   const ByteRate level = audience.capacity / std::max(1.0, audience.player_count);
+  // A raise on idle fog slots costs the edge a small fraction of one with direct stripes.
+  const bool prefers_fog =
+      has_idle_fog() && std::ranges::any_of(survey_.raisable, [](const SwitchCandidate& candidate) {
+        return candidate.edge_share < 1;
+      });
   for (const SwitchCandidate& candidate : survey_.raisable) {
+    if (prefers_fog && candidate.edge_share >= 1) continue;
     const bool is_far_below = survey_.is_far_below(candidate);
     if (!is_far_below && budget <= ByteRate{}) return;
     // At least one join must still fit, unless revocations have been made for this raise.
@@ -355,15 +411,20 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
         is_far_below && cut_rate_ > ByteRate{}
             ? ledger.get_budget(Demand::drain).rate / 2 - survey_.switching_rate
             : get_raise_room(*target);
-    if (switcher_.get_reserved_rate(candidate.peer, *target) > max_rate) return;
-    start_switch(now, candidate, *target);
+    const bool keeps_fog_nodes =
+        candidate.edge_share <= in_place_edge_share && has_fog_room(get_increase(target));
+    const double edge_share = !can_overcommit() ? 1
+                              : keeps_fog_nodes ? held_raise_edge_share
+                                                : get_switch_share(candidate, *target);
+    if (switcher_.get_reserved_rate(candidate.peer, *target, edge_share) > max_rate) return;
+    start_switch(now, candidate, *target, edge_share);
     budget -= get_increase(target);
   }
 }
 
 void RenditionPlanner::start_switch(TimePoint now, const SwitchCandidate& candidate,
-                                    const EdgeTrack& target) {
-  switcher_.offer_switch(now, candidate.peer, target);
+                                    const EdgeTrack& target, double edge_share) {
+  switcher_.offer_switch(now, candidate.peer, target, edge_share);
   const ByteRate reserved_rate = switcher_.get_pending_rate(candidate.peer);
   survey_.headroom -= reserved_rate;
   survey_.add_switch(sessions_.get_session(candidate.peer), reserved_rate, candidate.edge_share);

@@ -53,6 +53,8 @@ class RenditionPlanner {
   };
 
   [[nodiscard]] JoinChoice choose_join(const EdgeSession& session) const;
+  // Of the cluster, if the edges reserve `cut_ratio` of what fog nodes supply.
+  [[nodiscard]] ByteRate estimate_capacity(double cut_ratio) const;
   [[nodiscard]] Audience estimate_audience() const;
   [[nodiscard]] double get_own_share(const Audience& audience) const;
   [[nodiscard]] ByteRate get_own_raise_budget(const Audience& audience,
@@ -60,15 +62,25 @@ class RenditionPlanner {
   [[nodiscard]] bool has_debt() const;
   // True if fog slots are idle, so that only the edge's own capacity is scarce.
   [[nodiscard]] bool has_idle_fog() const;
+  // True if raises may reserve less than they could need, because players can step down.
+  [[nodiscard]] bool can_overcommit() const;
+  // Decides whether players hold keyframes, and lends a part of the reserve to raises if they do.
+  void update_step_down();
   void measure_growth(TimePoint now);
   void update_cut_rate(TimePoint now);
+  // True if the fog nodes have room for `increase` beyond the pending switches.
+  [[nodiscard]] bool has_fog_room(ByteRate increase) const;
+  // The share of `target` that a switch up reserves while the fog nodes are nearly full.
+  [[nodiscard]] double get_switch_share(const SwitchCandidate& candidate,
+                                        const EdgeTrack& target) const;
   void restore_players(TimePoint now);
   [[nodiscard]] ByteRate get_revocation_demand(TimePoint now, const Audience& audience) const;
   void revoke_raises(TimePoint now, const Audience& audience);
   // What a switch above the entitlement may reserve.
   [[nodiscard]] ByteRate get_raise_room(const EdgeTrack& target) const;
   void raise_players(TimePoint now, const Audience& audience);
-  void start_switch(TimePoint now, const SwitchCandidate& candidate, const EdgeTrack& target);
+  void start_switch(TimePoint now, const SwitchCandidate& candidate, const EdgeTrack& target,
+                    double edge_share = 1);
 
   EdgeContext& context_;
   PlayerSessions& sessions_;

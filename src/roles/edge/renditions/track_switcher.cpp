@@ -1,5 +1,7 @@
 #include "roles/edge/renditions/track_switcher.h"
 
+#include <cmath>
+
 #include "roles/edge/stream/track_status.h"
 
 namespace fogrelay::edge {
@@ -59,12 +61,14 @@ bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
   return track.switch_points.find_common_point(target.switch_points, {}, infinite_past).has_value();
 }
 
-void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target) {
+void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target,
+                                 double edge_share) {
   PendingSwitch& pending = pending_switches_[peer];
   pending.start_time = now;
-  context_.ledger.update_usage(
-      pending.reservation,
-      {target.id, context_.get_weight(peer), {.unfilled = count_reserved_stripes(peer, target)}});
+  context_.ledger.update_usage(pending.reservation,
+                               {target.id,
+                                context_.get_weight(peer),
+                                {.unfilled = count_reserved_stripes(peer, target, edge_share)}});
   sessions_.get_session(peer).next_track = &target;
   context_.send_message(peer, sessions_.make_status(now, peer));
 }
@@ -273,12 +277,15 @@ void TrackSwitcher::update_switches(TimePoint now, ByteRate spare_rate) {
   }
 }
 
-std::uint32_t TrackSwitcher::count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const {
+std::uint32_t TrackSwitcher::count_reserved_stripes(PeerIndex peer, const EdgeTrack& target,
+                                                    double edge_share) const {
   if (target.mean_rate < sessions_.get_session(peer).track->mean_rate) return 0;
   const ByteRate released_rate =
       context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
   const double released_count = released_rate / context_.get_stripe_rate(target.id, peer);
-  return count_missing_stripes(static_cast<std::size_t>(released_count));
+  const std::uint32_t missing_count =
+      count_missing_stripes(static_cast<std::size_t>(released_count));
+  return static_cast<std::uint32_t>(std::ceil(missing_count * edge_share));
 }
 
 ByteRate TrackSwitcher::get_pending_rate(PeerIndex peer) const {
@@ -287,8 +294,10 @@ ByteRate TrackSwitcher::get_pending_rate(PeerIndex peer) const {
          usage.stripe_counts.unfilled;
 }
 
-ByteRate TrackSwitcher::get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const {
-  return context_.get_stripe_rate(target.id, peer) * count_reserved_stripes(peer, target);
+ByteRate TrackSwitcher::get_reserved_rate(PeerIndex peer, const EdgeTrack& target,
+                                          double edge_share) const {
+  return context_.get_stripe_rate(target.id, peer) *
+         count_reserved_stripes(peer, target, edge_share);
 }
 
 }  // namespace fogrelay::edge

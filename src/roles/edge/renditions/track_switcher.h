@@ -33,7 +33,7 @@ class TrackSwitcher {
       : context_(context), sessions_(sessions) {}
 
   // Offers `target` at each keyframe, until the player takes it or the offer ends.
-  void offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target);
+  void offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target, double edge_share = 1);
   // Starts the switch that the player's max_rate or a stopped rendition requires, and ends an offer
   // that they rule out. Returns true if it started one.
   bool apply_limits(TimePoint now, PeerIndex peer);
@@ -53,8 +53,10 @@ class TrackSwitcher {
   // Until the next call, players whose track has stopped may add `spare_rate` to the audience.
   void update_switches(TimePoint now, ByteRate spare_rate);
 
-  // What offer_switch reserves: the player may need all of a higher `target` from the edge.
-  [[nodiscard]] ByteRate get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const;
+  // What offer_switch reserves: the player may need `edge_share` of a higher `target` from the
+  // edge.
+  [[nodiscard]] ByteRate get_reserved_rate(PeerIndex peer, const EdgeTrack& target,
+                                           double edge_share = 1) const;
   // What the pending switch of `peer` has reserved.
   [[nodiscard]] ByteRate get_pending_rate(PeerIndex peer) const;
   [[nodiscard]] std::uint64_t get_switch_count() const { return switch_count_; }
@@ -73,7 +75,8 @@ class TrackSwitcher {
   };
   // Does nothing unless the target has a recent keyframe.
   void send_pending_offer(TimePoint now, PeerIndex peer, const PendingOffer& offer);
-  [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const;
+  [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target,
+                                                     double edge_share) const;
   // Otherwise it counts the switch against the spare capacity.
   [[nodiscard]] bool must_defer_switch(TimePoint now, EdgeSession& session);
   void send_switch(TimePoint now, PeerIndex peer, TimePoint min_origin_time);

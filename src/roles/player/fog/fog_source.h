@@ -26,6 +26,15 @@ enum class Replacement : std::uint8_t {
   required,
 };
 
+// As in get_secondary_index. A node may send a secondary stripe that its player has just released.
+[[nodiscard]] inline std::optional<std::uint32_t> find_stripe_position(std::uint8_t primary_index,
+                                                                       std::uint8_t stripe_index) {
+  for (std::uint32_t position = 0; position <= max_secondary_count; ++position) {
+    if (get_secondary_index(primary_index, position) == stripe_index) return position;
+  }
+  return std::nullopt;
+}
+
 struct FogSource {
   SourceState state = SourceState::connecting;
   std::uint8_t session_id = 0;

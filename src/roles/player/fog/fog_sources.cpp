@@ -75,12 +75,9 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   const auto id = std::ranges::find(session_ids_, packet.header.session_id);
   if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
-  // The node may have sent a secondary stripe before it learned that the player has released it.
-  std::uint32_t position = 0;
-  while (get_secondary_index(source.grant.ticket.stripe_index, position) !=
-         packet.header.stripe_index) {
-    if (++position > max_secondary_count) return;
-  }
+  const auto position =
+      find_stripe_position(source.grant.ticket.stripe_index, packet.header.stripe_index);
+  if (!position) return;
   add_references(source);
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
@@ -88,8 +85,8 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   const auto reference_time = assembler_->add_stripe(now, *stripe, source.grant.node_id);
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
   source.receipts.add_bytes(static_cast<std::uint32_t>(stripe->data.size()));
-  if (position > 0) {
-    if (position == source.secondary_count) source.secondary_time = now;
+  if (*position > 0) {
+    if (*position == source.secondary_count) source.secondary_time = now;
     return;
   }
   source.retransmit_credit =

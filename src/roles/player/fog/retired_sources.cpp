@@ -29,7 +29,7 @@ std::optional<RetiredStripe> RetiredSources::receive_packet(TimePoint now,
   }
   for (Source& source : sources_) {
     if (source.session_id != packet.header.session_id ||
-        source.stripe_index != packet.header.stripe_index) {
+        !find_stripe_position(source.stripe_index, packet.header.stripe_index)) {
       continue;
     }
     if (const auto stripe = source.receiver.receive_packet(packet, source.key)) {

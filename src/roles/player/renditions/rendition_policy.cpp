@@ -23,7 +23,9 @@ RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline)
   add_limit(state.ceiling, SwitchReason::ceiling);
   add_limit(state.downlink_limit, SwitchReason::slow_downlink);
   // Only the lowest rendition frees enough capacity at once for all players of a large cut.
-  if (state.is_starved || state.is_short) add_limit(lowest_rate, SwitchReason::shortage);
+  if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
+  if (state.is_short)
+    add_limit(state.is_raise_recent ? state.admitted_rate : lowest_rate, SwitchReason::shortage);
   // Lateness never limits a player below its entitlement, so its edge keeps the debt.
   if (!state.is_stable || state.playback_delay + 4 * state.rtt >
                               scale_duration(playout_deadline, max_raise_delay_ratio)) {

@@ -14,7 +14,8 @@ struct RenditionState {
   Bitrate downlink_limit;  // From LinkEstimator.
   bool is_starved = false;
   bool is_short = false;  // Edges refuse what the player lacks, but its sources may yet return.
-  bool is_stable = true;  // The current track has released a chunk.
+  bool is_raise_recent = false;  // The raise itself may have overloaded the sources.
+  bool is_stable = true;         // The current track has released a chunk.
   Duration playback_delay{};
   Duration rtt{};
 };

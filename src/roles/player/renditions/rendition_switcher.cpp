@@ -1,5 +1,6 @@
 #include "roles/player/renditions/rendition_switcher.h"
 
+#include "base/map_lookup.h"
 #include "policy/capacity.h"
 
 namespace fogrelay::player {
@@ -21,7 +22,9 @@ constexpr double step_down_age_ratio = 0.5;   // A refused player must now decid
 // These two are of the first chunk that is not ready.
 constexpr double risk_delay_ratio = 0.3;
 constexpr double blocked_delay_ratio = 0.4;
+constexpr double late_edge_ratio = 0.08;  // Of the edge's queue.
 
+constexpr std::size_t min_unrefused_loss_count = 3;
 // The delay of the output must not alternate with the load of the edge.
 constexpr Duration guard_duration = 60s;
 
@@ -74,7 +77,6 @@ void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge
   if (refusal != nullptr && refusal->track_id == client_.get_track_id() &&
       &edge == &client_.get_edges().get_current()) {
     link_.handle_refusal(*refusal);
-    if (!refusal->sequences.empty()) repair_refusal_time_ = now;
   }
 }
 
@@ -181,12 +183,9 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   const Duration max_delay =
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
-  const Duration deadline = settings_.playout_deadline;
-  const std::optional<TimePoint> held_time = timeline_.get_assembler().find_held_origin_time();
-  const bool is_due =
-      delay > scale_duration(deadline, blocked_delay_ratio) ||
-      (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
-  rendition_.is_short = !rendition_.is_starved && is_refused && !planner.is_complete() && is_due;
+  losses_.record_supply(now, timeline_.get_fog().get_supply().live.count());
+  rendition_.is_raise_recent = now - raise_time_ < settings_.playout_deadline;
+  rendition_.is_short = !rendition_.is_starved && must_step_down(now, is_refused);
   if (!has_lower_rendition_ && is_refused && !planner.is_complete())
     timeline_.get_fog().enable_secondary_stripes(now);
   rendition_.ceiling = config_.max_rate;
@@ -204,6 +203,31 @@ void RenditionSwitcher::update_limit(TimePoint now) {
     decline_time_.reset();
 }
 
+// A player waits as long as it can, because its sources may return.
+bool RenditionSwitcher::must_step_down(TimePoint now, bool is_refused) const {
+  const Duration deadline = settings_.playout_deadline;
+  const std::optional<TimePoint> held_time = timeline_.get_assembler().find_held_origin_time();
+  const Duration delay = timeline_.get_playback_delay(now);
+  const bool is_due =
+      delay > scale_duration(deadline, blocked_delay_ratio) ||
+      (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
+  const std::size_t loss_count = losses_.count_recent_losses();
+  if (!is_due || loss_count == 0) return false;
+  const bool is_complete = client_.get_planner().is_complete();
+  if (is_refused && !is_complete) return loss_count > 1 || delay > get_backlog_budget(settings_);
+  // An edge refuses no grant for the repairs that replace slow nodes, so its queue is the evidence.
+  return held_time && first_guarded_sequence_.is_set() && loss_count >= min_unrefused_loss_count &&
+         client_.get_edges().get_current().queue_delay >
+             scale_duration(deadline, late_edge_ratio) &&
+         count_blocking_stripes() > 0 && delay > scale_duration(deadline, risk_delay_ratio);
+}
+
+std::uint32_t RenditionSwitcher::count_blocking_stripes() const {
+  const PendingChunk* chunk = find_value(timeline_.get_assembler().get_chunks(),
+                                         timeline_.get_assembler().get_unready_sequence());
+  return chunk == nullptr ? 0 : count_missing_stripes(chunk->stripes.get_count());
+}
+
 bool RenditionSwitcher::is_link_overloaded() const {
   // Once it plays, a player keeps its sources until the edge has agreed to carry it.
   return RateLimit{rendition_.downlink_limit}.excludes_rate(rendition_.current_rate) &&
@@ -212,6 +236,9 @@ bool RenditionSwitcher::is_link_overloaded() const {
 
 bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   const OfferState state = describe_offer(now, offer);
+  // The line may have slowed since its last measurement.
+  if (state.target_rate > rendition_.current_rate && !state.has_stopped && !link_.is_measured())
+    return false;
   const OfferAnswer answer = choose_answer(rendition_, limit_, state, settings_.playout_deadline);
   if (answer == OfferAnswer::wait) return false;
   const std::unique_ptr<Offer> owner = std::move(offer_);
@@ -237,6 +264,7 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   // A narrow link must catch up before it takes live stripes.
   if (link_.get_rate()) timeline_.get_fog().leave_all(now);
   const CatalogTrack& track = *find_track(client_.get_catalog(), offer.message.status.track_id);
+  raise_time_ = reason == SwitchReason::raised ? now : infinite_past;
   has_stepped_down_ = reason == SwitchReason::shortage;
   if (has_stepped_down_) timeline_.get_fog().enable_secondary_stripes(now);
   describe_track(track);
@@ -244,6 +272,7 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   client_.restart_sessions(now);
   set_rendition(track, reason);
   is_switch_announced_ = is_offer_late_ = false;
+  losses_.change_track();
   decline_time_.reset();
   first_switch_sequence_ = first_waiting_sequence_ = first_guarded_sequence_ = {};
   ++switch_count_;
@@ -317,19 +346,22 @@ void RenditionSwitcher::hold_keyframe(TimePoint now) {
   if (origin_time) assembler.release_chunks(now);
 }
 
+bool RenditionSwitcher::is_guarding(TimePoint now) const {
+  return now < guard_end_time_ && has_lower_rendition_ && timeline_.has_released() &&
+         losses_.has_recent_supply(now) && client_.get_lease().is_active();
+}
+
 SequenceNumber RenditionSwitcher::guard_keyframe(TimePoint now,
                                                  std::optional<TimePoint> origin_time) {
-  if (now >= guard_end_time_ || !has_lower_rendition_ || !timeline_.has_released() ||
-      config_.is_edge_only || !client_.get_lease().is_active()) {
-    return {UINT64_MAX};
-  }
+  if (!is_guarding(now)) return {UINT64_MAX};
   if (origin_time && state_ != SwitchState::finishing) {
     const ChunkAssembler& assembler = timeline_.get_assembler();
     const Duration deadline = settings_.playout_deadline;
     const SequenceNumber successor = assembler.get_next_sequence().get_next();
     const bool is_at_risk =
         !client_.get_planner().is_complete() || is_switch_urgent() ||
-        timeline_.get_playback_delay(now) > scale_duration(deadline, risk_delay_ratio);
+        (count_blocking_stripes() > small_repair_count &&
+         timeline_.get_playback_delay(now) > scale_duration(deadline, risk_delay_ratio));
     if (assembler.has_ready_keyframe() ||
         now - *origin_time >
             scale_duration(deadline, is_at_risk ? max_risk_guard_ratio : max_guard_ratio)) {

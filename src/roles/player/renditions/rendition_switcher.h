@@ -4,6 +4,7 @@
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/renditions/link_estimator.h"
 #include "roles/player/renditions/rendition_policy.h"
+#include "roles/player/renditions/source_losses.h"
 
 namespace fogrelay::player {
 
@@ -49,11 +50,17 @@ class RenditionSwitcher {
   // Tells FogSources how much of a slot a stripe of `track` takes.
   void describe_track(const CatalogTrack& track);
   void update_limit(TimePoint now);
+  // `is_refused`: an edge's refusal of direct stripes is in force.
+  [[nodiscard]] bool must_step_down(TimePoint now, bool is_refused) const;
+  // Those that the first chunk lacks which is not ready.
+  [[nodiscard]] std::uint32_t count_blocking_stripes() const;
   // Takes, keeps or declines offer_. Returns true if it has taken it.
   [[nodiscard]] bool answer_offer(TimePoint now, const Offer& offer);
   [[nodiscard]] OfferState describe_offer(TimePoint now, const Offer& offer) const;
   // Holds a keyframe while a switch may replace it, and for no longer than the deadline allows.
   void hold_keyframe(TimePoint now);
+  // True if the player holds keyframes in case its sources fail.
+  [[nodiscard]] bool is_guarding(TimePoint now) const;
   // Returns the first keyframe that the player holds in case its sources fail.
   [[nodiscard]] SequenceNumber guard_keyframe(TimePoint now, std::optional<TimePoint> origin_time);
   // True if the player cannot go on with its rendition.
@@ -82,7 +89,8 @@ class RenditionSwitcher {
   SequenceNumber first_waiting_sequence_;  // Only an urgent switch replaces an earlier one.
   SequenceNumber first_guarded_sequence_;
   TimePoint guard_end_time_ = infinite_past;  // See EdgeStatus::should_hold_keyframes.
-  TimePoint repair_refusal_time_ = infinite_past;
+  SourceLosses losses_;
+  TimePoint raise_time_ = infinite_past;  // Set if the last switch was above the entitlement.
   bool has_stepped_down_ = false;
   std::optional<TimePoint> hold_time_;
   bool is_offer_late_ = false;             // An announced offer has not come within the usual hold.

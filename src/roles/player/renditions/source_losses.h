@@ -1,0 +1,40 @@
+// Counts the fog stripes that a player has recently lost, which are its evidence of a failure.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/stripes.h"
+#include "base/units.h"
+
+namespace fogrelay::player {
+
+class SourceLosses {
+ public:
+  // Call in each tick. The loss of an extra stripe does not count.
+  void record_supply(TimePoint now, std::size_t live_count) {
+    live_count = std::min<std::size_t>(live_count, data_stripe_count);
+    if (live_count > 0) supply_time_ = now;
+    const std::size_t previous_count = std::exchange(live_count_, live_count);
+    if (previous_count > live_count)
+      loss_times_.insert(loss_times_.end(), previous_count - live_count, now);
+    std::erase_if(loss_times_, [&](TimePoint time) { return now - time > loss_lifetime; });
+  }
+  // The stripes of the previous track end, and are no losses.
+  void change_track() { live_count_ = 0; }
+
+  [[nodiscard]] std::size_t count_recent_losses() const { return loss_times_.size(); }
+  [[nodiscard]] bool has_recent_supply(TimePoint now) const {
+    return now - supply_time_ <= loss_lifetime;
+  }
+
+ private:
+  static constexpr Duration loss_lifetime = 4s;
+
+  std::size_t live_count_ = 0;
+  TimePoint supply_time_ = infinite_past;
+  std::vector<TimePoint> loss_times_;
+};
+
+}  // namespace fogrelay::player
