@@ -46,6 +46,26 @@ The event loop knows that nothing answers, so it shares a `SilenceMonitor` with 
 Playback starts 5.9 s after the sign-in, instead of 31 s. Correct DNS gives 1.2 s; the rest is mostly the site selector, which
 polls the resolver every 2 s, once to start a lookup and once to read it.
 
+### The C library
+
+Its two players had their own faults. `fogrelay_run_player` used the rules above, but its c-ares query ignored the family, and it
+had no `SilenceMonitor`. `fogrelay_start_player` had a copy of the cache, which handled the portal but not the lost answer. The rules
+are now one class, `base/name_cache.h`, to which a driver gives a way to start a lookup and a way to test a route. It also repeats the
+lookup of one family every 2 s while the combined one hangs, so that both faults together are covered.
+
+Sharing the rules was not enough for the portable driver. Asio runs all `async_resolve` calls of a context in turn on one thread, so
+the A lookup would wait behind the combined one, and the context's destructor joins that thread.
+
+| Option | Verdict |
+|---|---|
+| c-ares in the portable library | One more dependency to cross-compile, and it bypasses the resolver of Android and iOS |
+| A joined thread for each lookup | `fogrelay_destroy_player` would block the app for DNS's timeout, as it did |
+| A detached thread, and a library that stays loaded | Chosen. Without the second half, [`dlclose` crashes](bugs/library-starts-threads.md). The Windows and macOS variants were only compiled |
+
+c-ares 1.18 ignores `options timeout:`, and asked a second server after 5.0 s. Its timeout is now 1 s with four rounds, which double,
+so a slow answer still has 15 s in all. The first chunk now arrives after 1.2 s with a silent first server, against 5.3 s, and after
+1.3 s with a lost AAAA answer. Four of the five cases in `test_library_dns_faults.py` fail with the earlier library.
+
 ## Shared addresses
 
 Of 560 viewers on one address without UDP, 512 played on two idle edges. Counting only connections without a channel would
@@ -60,7 +80,6 @@ listener that a page tries after the first, and an overflow URL from the web sit
 
 ## Not done
 
-- The C library's resolvers have both DNS faults, and c-ares 1.18 ignores `options timeout:`.
 - A page behind NAT64 has only IPv4 literals.
 - A carrier that gives each destination another public address is not classified. Players learn it by path class.
 - Finding one's site took 626 flows on 300 sites. [home-location.md](home-location.md#twelve-flows-in-place-of-300) has the new search.

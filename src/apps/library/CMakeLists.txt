@@ -19,7 +19,8 @@ target_include_directories(libfogrelay PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE
 target_compile_definitions(libfogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(libfogrelay PRIVATE fogrelay_cmaf fogrelay_player_host fogrelay_portable
                       fogrelay_remux fogrelay_wasm cares nettle)
-target_link_options(libfogrelay PRIVATE LINKER:--as-needed,--gc-sections
+# nodelete: a lookup thread of drivers/portable can outlive its player.
+target_link_options(libfogrelay PRIVATE LINKER:--as-needed,--gc-sections,-z,nodelete
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 # The pkg-config file is relative to its own location, so the installation can be moved.

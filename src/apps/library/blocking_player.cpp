@@ -54,7 +54,8 @@ class BlockingPlayer final : public fogrelay_player, private PlayerOutput {
   player_host::PlayerFile read_config(const config_file::ConfigTable& config) {
     player_host::PlayerFile file = player_host::read_player_config(config);
     file.config.resolve_address = posix::create_address_resolver(
-        file.bind_address, std::bind_front(&NameLookups::start_lookup, &lookups_));
+        file.bind_address, std::bind_front(&NameLookups::start_lookup, &lookups_),
+        file.input_silence);
     return file;
   }
 

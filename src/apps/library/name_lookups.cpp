@@ -9,15 +9,19 @@ namespace fogrelay::library {
 
 class NameLookups::Query {
  public:
-  explicit Query(const HostPort& name) : port_(name.port) {
-    ares_options options{.tries = 2, .sock_state_cb = update_socket, .sock_state_cb_data = this};
-    const int status =
-        ares_init_options(&channel_, &options, ARES_OPT_TRIES | ARES_OPT_SOCK_STATE_CB);
+  explicit Query(const NameQuery& name) : port_(name.port) {
+    // c-ares 1.18 ignores `options timeout:`, and waits 5 s for a silent server. The timeout
+    // doubles with each round of tries, so an answer may still take 15 s.
+    ares_options options{
+        .timeout = 1000, .tries = 4, .sock_state_cb = update_socket, .sock_state_cb_data = this};
+    const int status = ares_init_options(
+        &channel_, &options, ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_SOCK_STATE_CB);
     if (status != ARES_SUCCESS) {
       finish_query(this, status, 0, nullptr);
       return;
     }
-    const ares_addrinfo_hints hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+    const ares_addrinfo_hints hints{.ai_family = posix::to_socket_family(name.family),
+                                    .ai_socktype = SOCK_DGRAM};
     ares_getaddrinfo(channel_, name.host.c_str(), nullptr, &hints, finish_query, this);
   }
   ~Query() {
@@ -26,7 +30,7 @@ class NameLookups::Query {
   Query(const Query&) = delete;
   Query& operator=(const Query&) = delete;
 
-  [[nodiscard]] std::future<posix::NameLookup> get_result() { return result_.get_future(); }
+  [[nodiscard]] std::future<NameLookup> get_result() { return result_.get_future(); }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
   void process_sockets() {
@@ -51,7 +55,7 @@ class NameLookups::Query {
 
   static void finish_query(void* context, int status, int /*timeout_count*/, ares_addrinfo* info) {
     Query& query = *static_cast<Query*>(context);
-    posix::NameLookup lookup{.error = status == ARES_SUCCESS ? "" : ares_strerror(status)};
+    NameLookup lookup{.error = status == ARES_SUCCESS ? "" : ares_strerror(status)};
     if (info != nullptr) {
       for (const ares_addrinfo_node* node = info->nodes; node != nullptr; node = node->ai_next) {
         lookup.addresses.push_back(posix::from_socket_address(*node->ai_addr, Transport::udp));
@@ -64,7 +68,7 @@ class NameLookups::Query {
   }
 
   std::uint16_t port_;
-  std::promise<posix::NameLookup> result_;
+  std::promise<NameLookup> result_;
   std::vector<pollfd> sockets_;
   ares_channel channel_ = nullptr;
   bool is_finished_ = false;
@@ -73,7 +77,7 @@ class NameLookups::Query {
 NameLookups::NameLookups() = default;
 NameLookups::~NameLookups() = default;
 
-std::future<posix::NameLookup> NameLookups::start_lookup(const HostPort& name) {
+std::future<NameLookup> NameLookups::start_lookup(const NameQuery& name) {
   return queries_.emplace_back(name).get_result();
 }
 

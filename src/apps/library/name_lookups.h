@@ -16,7 +16,7 @@ class NameLookups {
   NameLookups(const NameLookups&) = delete;
   NameLookups& operator=(const NameLookups&) = delete;
 
-  [[nodiscard]] std::future<posix::NameLookup> start_lookup(const HostPort& name);
+  [[nodiscard]] std::future<NameLookup> start_lookup(const NameQuery& name);
   // Reads the answers that have arrived, and repeats the queries that have timed out.
   void poll_lookups();
 

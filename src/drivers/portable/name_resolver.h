@@ -8,9 +8,8 @@
 
 namespace fogrelay::portable {
 
-// The result returns the addresses that the device has a route to. It starts with
-// `known_addresses`, repeats a lookup after 30 s, or after 2 s while no server can be reached, and
-// keeps the last addresses while DNS fails. The destructor of `loop` waits for a running lookup.
+// The result is a NameCache of the addresses that the device has a route to, which starts with
+// `known_addresses`. Each lookup has a thread, which can outlive `loop`.
 [[nodiscard]] AddressResolver create_address_resolver(
     ClientLoop& loop, const std::map<std::string, std::vector<Address>>& known_addresses);
 

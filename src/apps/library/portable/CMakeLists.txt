@@ -62,7 +62,8 @@ if(WIN32)
 elseif(APPLE)
   target_link_options(fogrelay PRIVATE LINKER:-dead_strip,-x)
 else()
-  target_link_options(fogrelay PRIVATE LINKER:--gc-sections,--no-undefined
+  # nodelete: a lookup thread of drivers/portable can outlive its player.
+  target_link_options(fogrelay PRIVATE LINKER:--gc-sections,--no-undefined,-z,nodelete
                       LINKER:--version-script=${source_directory}/apps/library/exports.map)
 endif()
 option(STRIP_LIBRARY "Omit the symbols that only a debugger or a profiler reads" ON)
