@@ -221,6 +221,9 @@ def test_update_command_refuses_what_would_harm_the_fleet(service, new_program, 
 
     assert_refused("does not exist", "halt")
     assert_refused("is no ELF program", "start", "--percent", 1, Path(__file__))
+    truncated_path = tmp_path / "truncated-program"
+    truncated_path.write_bytes(new_program.read_bytes()[:-1])
+    assert_refused("is truncated", "start", "--percent", 1, truncated_path)
     assert_refused("second program", "start", "--percent", 1, new_program, STATIC_FOG)
     assert_refused("--percent", "start", "--percent", 101, new_program)
     assert not (service.directory / "update.toml").exists()

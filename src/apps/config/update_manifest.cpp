@@ -26,6 +26,23 @@ constexpr std::array architectures{Architecture{"amd64", ELFCLASS64, ELFDATA2LSB
                                    Architecture{"mips", ELFCLASS32, ELFDATA2MSB, EM_MIPS},
                                    Architecture{"mipsel", ELFCLASS32, ELFDATA2LSB, EM_MIPS}};
 
+// Linkers write the section header table last. Its offset is 0 if a program has none.
+template <typename Header>
+bool is_truncated(ByteView program) {
+  const auto read_field = [&](std::size_t offset, std::size_t size) {
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < size; ++index) {
+      const bool is_big_endian = program[EI_DATA] == ELFDATA2MSB;
+      value = value << 8 | program[offset + (is_big_endian ? index : size - 1 - index)];
+    }
+    return value;
+  };
+  const std::uint64_t offset = read_field(offsetof(Header, e_shoff), sizeof(Header::e_shoff));
+  const std::uint64_t size = read_field(offsetof(Header, e_shnum), sizeof(Header::e_shnum)) *
+                             read_field(offsetof(Header, e_shentsize), sizeof(Header::e_shentsize));
+  return offset > program.size() || size > program.size() - offset;
+}
+
 }  // namespace
 
 bool UpdateManifest::selects_node(std::uint64_t node_id) const {
@@ -89,6 +106,10 @@ std::string get_program_architecture(std::string_view program) {
     if (header[EI_CLASS] == elf_class && header[EI_DATA] == byte_order &&
         read_big_endian<std::uint16_t>(&header[offsetof(Elf32_Ehdr, e_machine)]) ==
             expected_bytes) {
+      if (elf_class == ELFCLASS64 ? is_truncated<Elf64_Ehdr>(header)
+                                  : is_truncated<Elf32_Ehdr>(header)) {
+        throw std::runtime_error("it is truncated");
+      }
       return std::string{name};
     }
   }

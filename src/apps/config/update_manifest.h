@@ -37,7 +37,7 @@ struct UpdateManifest {
 // SHA-256, as 64 hexadecimal digits.
 [[nodiscard]] std::string hash_program(std::string_view program);
 // Returns the name that tools/build-static-fog uses. Throws std::runtime_error if `program` is no
-// ELF file for such an architecture.
+// complete ELF file for such an architecture.
 [[nodiscard]] std::string get_program_architecture(std::string_view program);
 
 }  // namespace fogrelay::config
