@@ -21,6 +21,14 @@ def test_admissions_respect_an_overload_that_other_edges_cannot_observe(tmp_path
     assert "admitted_during_overload" not in [rule["rule"] for rule in report["violation_details"]]
 
 
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_overloaded_edges_admit_nobody_although_their_ledgers_have_room(tmp_path, seed):
+    scenario = SCENARIO_DIRECTORY / "all-edges-slow.toml"
+    _, report = run_bench(tmp_path, scenario, "--mode", "sim", "--seed", seed)
+    assert report["skip_free_fraction"] < 1
+    assert "admitted_during_overload" not in [rule["rule"] for rule in report["violation_details"]]
+
+
 @pytest.mark.slow
 def test_one_slow_edge_delays_no_join_at_the_others(tmp_path):
     _, report = run_bench(tmp_path, SCENARIO_DIRECTORY / "one-slow-edge.toml", "--mode", "sim")
