@@ -23,3 +23,17 @@ binaries that also differ by the signed controls:
 
 `RemovedLimitTest` now expects the whole entitlement in both cases. `EntitlementTest` is new, and was not run on the old code.
 If the cost without a forecast matters, try the first option for slow lines alone.
+
+## The cost is larger on small edges
+
+We noticed this only by comparing all standard scenarios with 0.3.0. `ladder-blackout.toml` at scale 0.1 has no forecast, and 4% slow lines.
+
+| Seeds 77 to 79 | Admitted of 370 | Without a skip in the 25% cut |
+|---|---|---|
+| 0.3.0 | 359 to 361 | 81 to 93% |
+| Now, with the step down too | 322 to 326 | 99 to 100% |
+| With `certain_supply_share` at 0.98 instead of 0.9, two seeds; not adopted | 348 | 100% |
+
+The slow viewers' unplayed entitlements are about ten streams, but they cost 35 joins. The ledger takes the last tenth of the fog supply for uncertain, so it reserves them at the edges.
+The edges then lack the reserve for further joins, although fog slots are idle. Raising the constant would promise slots that an audience may be
+[unable to reach](entitlements.md). The missing fact is the idle supply that this audience can reach, which only schedulers know.
