@@ -41,5 +41,6 @@ and then sends the periodic updates, reports and searches. No stream data, feed 
 |---|---|---|
 | First, with 8 client threads | 52% | 19 s, 17 s, 21 s |
 | Second | 100% | 6.1 ms, 6.3 ms, 2.8 ms |
+| Third | 100% | 5.0 ms, 5.1 ms, 2.4 ms |
 
 In the second run, each of the 20 servers used 19 to 26% of a core in the middle of the joins. We recorded no CPU times in the first, so its cause is unknown.

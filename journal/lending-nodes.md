@@ -32,6 +32,8 @@ Simulator, seed 1, unlimited CPU time, one run each. `capital` has match day's m
 |---|---|---|---|---|---|---|---|
 | `regions.toml`, `--scale 0.2 --bitrate-scale 0.1` | Referrals | 2,588 | 85.1% | 34.1% | | 19,078 | 31,511 |
 | | Loans | 2,588 | 85.1% | 33.9% | | 10,729 | 60,399 |
+| `country.toml`, `--scale 0.1 --bitrate-scale 0.1` | Referrals, on an earlier commit | 3,470 | 91.3% | 7.3% | 60.9% | 22,418 | 43,955 |
+| | Loans | 3,471 | 91.3% | 7.1% | 60.6% | 17,636 | 78,221 |
 | `capital` | Referrals | 1,558 | 70.5% | 37.3% | 65.6% | 9,451 | 9,900 |
 | | Loans | 1,558 | 73.1% | 45.1% | 60.2% | 7,841 | 20,045 |
 
@@ -40,7 +42,7 @@ takes a borrowed node rather than a further stripe of a local one, to spread ove
 
 ## A capital on the CPU budget
 
-Match day's mix, `site_skew = 0.84` on 64 sites and 1.2 on 12, with 2 scheduler cores for 40,000 viewers and unlimited edges. One run each; none broke a promise.
+Match day's mix, `site_skew = 0.84` on 64 sites and 1.2 on the others, with 2 scheduler cores for 40,000 viewers and unlimited edges. One run each; none broke a promise.
 
 | Sites x viewers; joins within | Schedulers | Played share | Skip-free |
 |---|---|---|---|
@@ -49,13 +51,15 @@ Match day's mix, `site_skew = 0.84` on 64 sites and 1.2 on 12, with 2 scheduler 
 | | On the budget, with `scheduler_weight` set to their cores | 70.0% | 100% |
 | 64 x 100; 40 s | Unlimited | 75.2% | 99.92% |
 | | On the budget, with weights | 71.5% | 99.83% |
+| 6 x 450; 40 s, no cut | Unlimited | 83.9% | 99.96% |
+| | On the budget, with weights | 83.4% | 100% |
 
-**The target of one point is missed by 2.7.** The weights matter because a browser's first probe costs a WebRTC handshake at a scheduler that it picks by hash, so the smallest site
+**On 64 sites the gap is 3.7 points, against a target of one.** The weights matter because a browser's first probe costs a WebRTC handshake at a scheduler that it picks by hash, so the smallest site
 got four times its own audience's handshakes.
 
 In the kickoff the capital's scheduler stays below 70%, and the small sites' are at 70 to 80%. Those have 30 to 60 viewers, so each operation takes about a thousand times as long as
 at a full site, while the 50 ms after which a handshake is shed and the players' timeouts stay the same. Their players then use other schedulers and direct stripes, and raises come later.
-We suspect that most of the gap is this effect of the small scale, but have not run larger sites to show it. The heartbeats of loans and the probes of unlisted browsers are real costs in it.
+Most of the gap is probably this effect of the small scale: it is 0.5 points on six larger sites, whose capital however has only 2.8 times the mean. The heartbeats of loans and the probes of unlisted browsers are real costs in it.
 
 ## Limits
 
