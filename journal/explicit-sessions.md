@@ -38,3 +38,6 @@ issued was only out of contact, and keeps its session.
 
 `transient-100000289`, in which half of the players restart together, skipped 874 chunks. With the lease and the scheduler's part it skips
 none on seven seeds. A crashed predecessor must still be silent for 3 s, because until then it may be a second device.
+
+When all players of a full cluster restarted together, one waiting viewer was admitted in between, and a player then skipped. With no fog
+stripe in use, the ledger reserved 5% for the held ones, where six nodes need 17%. It now uses the planned ratio once most have left.

@@ -302,11 +302,11 @@ ByteRate Ledger::get_entitlement_reserve() const {
       get_fog_cover(clamp_to_positive(lacking_rate - rates_.held_direct - taken_fog_rate));
   const ByteRate lost_fog_rate =
       are_fog_stripes_verified_ ? ByteRate{} : clamp_to_positive(rates_.fog - get_player_supply());
+  // Once most players have left, the few that remain do not show the reserve that all will need.
+  const double cut_ratio =
+      std::max(get_cut_ratio(), rates_.held_fog > rates_.fog ? fog_loss_reserve_ + cut_excess_ : 0);
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.
-  return lacking_rate - fog_rate +
-         fog_rate * (std::max(get_cut_ratio(),
-                              rates_.held_fog > rates_.fog ? fog_loss_reserve_ + cut_excess_ : 0) +
-                     settings_.repair_reserve) +
+  return lacking_rate - fog_rate + fog_rate * (cut_ratio + settings_.repair_reserve) +
          clamp_to_positive(rates_.paused - get_reserve() * max_paused_share) +
          get_stopped_feed_rate() + forgotten_rate_ + lost_fog_rate;
 }

@@ -163,7 +163,7 @@ double RenditionPlanner::get_own_share(const Audience& audience) const {
   return context_.ledger.get_lease_count() / std::max(1.0, audience.player_count);
 }
 
-bool RenditionPlanner::has_debt() const {
+bool RenditionPlanner::has_shortfall() const {
   return context_.ledger.get_starved_count() > 0 || remote_.has_starved_players ||
          has_lowered_players();
 }
@@ -208,7 +208,7 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
       context_.ledger.get_claimed_rate() <= context_.ledger.get_admission_capacity();
   audience = estimate_audience();
   revoke_raises(now, audience);
-  if (!has_debt() && waiting_count_ == 0) raise_players(now, audience);
+  if (!has_shortfall() && waiting_count_ == 0) raise_players(now, audience);
 }
 
 bool RenditionPlanner::can_overcommit() const {
@@ -324,12 +324,13 @@ ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& 
       now - surplus_time_ <= cut_onset_duration ? max_cut_share : noise_share;
   const ByteRate tolerated_rate =
       needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * tolerated_share;
-  // A debt proves that nothing is free, whatever the estimates say.
-  const double debt_count =
-      has_debt() ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
-                 : 0;
+  // A shortfall proves that nothing is free, whatever the estimates say.
+  const double shortfall_count =
+      has_shortfall()
+          ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
+          : 0;
   return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, tolerated_rate),
-                   mean_rate * debt_count + std::min(ByteRate{}, survey_.playing_change),
+                   mean_rate * shortfall_count + std::min(ByteRate{}, survey_.playing_change),
                    ByteRate{} - get_own_raise_budget(audience, *survey_.raised.back().track)});
 }
 
@@ -339,7 +340,7 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   if (demand <= ByteRate{}) return;
   const Ledger& ledger = context_.ledger;
   const ByteRate level =
-      has_debt()
+      has_shortfall()
           ? ByteRate{}
           : audience.capacity / std::max(1.0, audience.player_count + audience.waiting_count);
   std::vector<SwitchCandidate> candidates = survey_.raised;

@@ -59,7 +59,7 @@ class RenditionPlanner {
   [[nodiscard]] double get_own_share(const Audience& audience) const;
   [[nodiscard]] ByteRate get_own_raise_budget(const Audience& audience,
                                               const EdgeTrack& track) const;
-  [[nodiscard]] bool has_debt() const;
+  [[nodiscard]] bool has_shortfall() const;
   // True if fog slots are idle, so that only the edge's own capacity is scarce.
   [[nodiscard]] bool has_idle_fog() const;
   // True if raises may reserve less than they could need, because players can step down.

@@ -92,7 +92,7 @@ void DirectPlanner::handle_grant(TimePoint now, EdgeConnection& edge, const Edge
     edge.change_time = std::max(edge.change_time, edge.get_request_time());
     if (!edge.is_optional) {
       edge.shortage_end_time = now + duration;
-      edge.has_debt = true;
+      edge.has_shortfall = true;
       refusal_end_time_ = std::max(refusal_end_time_.value_or(now), now + duration);
       urgent_refusal_count_ += edge.is_urgent ? 1 : 0;
     }

@@ -220,7 +220,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   timeline_.get_current().handle_status(now, status, rtt);
   if (send_time >= edge.get_request_time() &&
       edge.reported_supply.fog_count + edge.reported_supply.direct_count >= data_stripe_count)
-    edge.has_debt = false;
+    edge.has_shortfall = false;
   planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
   if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
   if (!is_admission) return;
@@ -268,12 +268,12 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
     marked_stripe_count_ = stripe_count;
     stripe_time_ = now;
   }
-  // A ticket is no proof of a source, so it does not end a debt.
-  const bool has_debt = std::ranges::any_of(edges_, &EdgeConnection::has_debt);
+  // A ticket is no proof of a source, so it does not end a shortfall.
+  const bool has_shortfall = std::ranges::any_of(edges_, &EdgeConnection::has_shortfall);
   // At edges that lack only bandwidth, a backoff would cost attempts and gain nothing.
   const EdgeConnection& home = edges_.get_current();
-  budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_debt && home.queue_delay == 0us));
-  const StripeSet connecting = has_debt ? supply.expected & ~supply.live : StripeSet{};
+  budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_shortfall && home.queue_delay == 0us));
+  const StripeSet connecting = has_shortfall ? supply.expected & ~supply.live : StripeSet{};
   fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
   const std::size_t usable_index = edges_.select_current(now);
   for (EdgeConnection& edge : edges_) {
@@ -329,7 +329,7 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   if (index > home_index && home_index > 0 && edges_[home_index].has_missed_response())
     probe_edge(now, edge);
   // Failed edges that rank above the home edge are polled, so that the player can return.
-  const bool needs_supply = is_home || edge.has_debt;
+  const bool needs_supply = is_home || edge.has_shortfall;
   if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
       !edge.is_awaiting_status)
     return close_if_idle(now, edge);

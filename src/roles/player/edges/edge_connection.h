@@ -59,7 +59,7 @@ struct EdgeConnection : SiteConnection {
   // Until this time, the edge's refusal of direct stripes that the player needs is in force.
   TimePoint shortage_end_time = infinite_past;
   // The edge has refused or withdrawn such stripes, and has yet to hear that the player has 20.
-  bool has_debt = false;
+  bool has_shortfall = false;
   TimePoint repair_refusal_end_time = infinite_past;
   TimePoint repair_timeout_time = infinite_past;  // A repair was neither received nor refused.
 

@@ -26,7 +26,7 @@ RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline)
   if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
   if (state.is_short)
     add_limit(state.is_raise_recent ? state.admitted_rate : lowest_rate, SwitchReason::shortage);
-  // Lateness never limits a player below its entitlement, so its edge keeps the debt.
+  // Lateness never limits a player below its entitlement, so its edge keeps the shortfall.
   if (!state.is_stable || state.playback_delay + 4 * state.rtt >
                               scale_duration(playout_deadline, max_raise_delay_ratio)) {
     add_limit(std::max(state.current_rate, state.admitted_rate));

@@ -178,6 +178,16 @@ TEST_F(LedgerTest, WaivesTheRepairReserveByTheUtilizationOfTheWholeFog) {
   EXPECT_EQ(ledger.get_committed(), ledger.get_reserve());
 }
 
+TEST_F(LedgerTest, PlayersThatHaveAllLeftKeepTheReserveForFewFogNodes) {
+  ledger.set_fog_population(6, 0, 0);  // A cut takes a whole node.
+  ledger.update_usage(first, {high_track, 1, {.supply = 4000}});
+  ledger.update_usage(second, {high_track, 1, {.fog = 3000, .playing = 3000, .entitled = 3000}});
+  const double free_count =
+      count_free_stripes(Demand::restart) - ledger.get_reserve() / ByteRate{1000};
+  ledger.update_usage(second, {high_track, 1, {.held_fog = 3000}});
+  EXPECT_LE(count_free_stripes(Demand::restart), free_count);
+}
+
 TEST_F(LedgerTest, CountsTheLeasesThatWereLastRenewedBeforeATime) {
   const auto renew_lease = [&](Reservation& reservation, TimePoint time) {
     ledger.update_usage(reservation, {.stripe_counts = {.playing = 20}, .renewal_time = time});
