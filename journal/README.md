@@ -105,6 +105,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [random-access-points](random-access-points.md): Finding keyframes and discontinuities in broadcast streams.
 - [rtmp-hevc](rtmp-hevc.md): Parsing FLV to accept HEVC over RTMP.
 - [rtmp-server](rtmp-server.md): Serving RTMP without libavformat.
+- [home-gateway](home-gateway.md): How a box checks the tokens of screens that can only open a URL.
 - [portable-library](portable-library.md): A loopback URL, and a library for other systems.
 - [media-libraries](media-libraries.md): Loading FFmpeg and libsrt at run time.
 

@@ -8,6 +8,7 @@
 
 #include "apps/admin/admin_server.h"
 #include "apps/cli/commands.h"
+#include "apps/cli/gateway_file.h"
 #include "apps/cli/listen_flag.h"
 #include "apps/player_host/player_session.h"
 #include "base/random.h"
@@ -27,6 +28,7 @@ struct PlayArguments {
   std::string output_path;
   bool overwrites_output = false;
   std::string listen_address;
+  std::optional<std::string> gateway_path;
   std::string events_path;
   std::string admin_address;
   std::optional<std::string> stream_name;
@@ -94,11 +96,19 @@ void run_play(const PlayArguments& arguments) {
       player_host::read_player_config(config_file::ConfigTable::read_file(arguments.config_path));
   if (arguments.stream_name) file.config.stream_name = *arguments.stream_name;
   if (arguments.max_bitrate_kbps) file.config.max_rate = {1000ULL * *arguments.max_bitrate_kbps};
-  playback::PlayOutput output(get_output_options(arguments, file));
+  playback::PlayOutputOptions output_options = get_output_options(arguments, file);
+  std::optional<GatewayFile> gateway;
+  if (arguments.gateway_path) {
+    gateway = read_gateway_file(*arguments.gateway_path, file.config.stream_name);
+    output_options.device_policy = gateway->policy;
+  }
+  playback::PlayOutput output(output_options);
   const Bitrate configured_rate = file.config.max_rate;
   Bitrate max_rate = configured_rate;
   player_host::PlayerSession session(std::move(file), output);
   posix::EventLoop& loop = session.get_loop();
+  const std::jthread key_watcher =
+      gateway ? gateway->login_keys->watch_keys(gateway->state_directory, loop) : std::jthread{};
   loop.add_periodic_task(output_poll_interval, [&](TimePoint now) {
     player::Player& player = session.get_player();
     const Bitrate rate = cmaf_gateway::select_max_rate(
@@ -146,6 +156,13 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
               "/stream.m3u8, or a CMAF stream at its own paths. Without any output option: {}",
               default_listen_address))
       ->type_name("HOST:PORT");
+  command
+      ->add_option("--gateway", arguments->gateway_path,
+                   "Serve --listen only to devices with a viewer token that this file's public "
+                   "keys verify (TOML)")
+      ->needs("--listen")
+      ->check(CLI::ExistingFile)
+      ->type_name("FILE");
   command
       ->add_option("--events", arguments->events_path,
                    "Write each played and skipped chunk as JSON Lines to this file, or with - to "

@@ -12,10 +12,16 @@ namespace {
 constexpr Duration request_interval = 60s;
 constexpr Duration min_request_interval = 5s;  // After a failure, or a token of an unknown key.
 
+bool can_sign(std::string_view key, tokens::TokenAlgorithm algorithm) {
+  return algorithm == tokens::TokenAlgorithm::hs256 ||
+         key.find("PRIVATE KEY") != std::string_view::npos;
+}
+
 }  // namespace
 
-LoginKeys::LoginKeys(const config_file::ConfigTable& table)
+LoginKeys::LoginKeys(const config_file::ConfigTable& table, bool is_public_only)
     : table_(table),
+      is_public_only_(is_public_only),
       policy_{.algorithm = static_cast<tokens::TokenAlgorithm>(
                   table.find_choice("algorithm", {"hs256", "es256", "rs256"}).value_or(0)),
               .issuer = table.find_string("issuer").value_or(""),
@@ -58,6 +64,12 @@ void LoginKeys::load_keys() {
       } else {
         texts.push_back(posix::read_secret_file(*path));
         keys.push_back(tokens::parse_verification_key(texts.back(), policy_.algorithm));
+      }
+      if (is_public_only_ && (name == "jwks_file" ? tokens::has_signing_key(texts.back())
+                                                  : can_sign(texts.back(), policy_.algorithm))) {
+        throw std::invalid_argument(
+            "a gateway must hold no key that issues tokens; use only the login service's public "
+            "keys, with the algorithm ES256 or RS256");
       }
     } catch (const std::exception& error) {
       table_.reject_value(name, error.what());

@@ -14,7 +14,8 @@ namespace fogrelay::server {
 class LoginKeys {
  public:
   // Reads the table [viewer_tokens] and its files, but makes no request. Throws ConfigError.
-  explicit LoginKeys(const config_file::ConfigTable& table);
+  // With `is_public_only`, a file that could issue tokens is invalid.
+  explicit LoginKeys(const config_file::ConfigTable& table, bool is_public_only = false);
 
   // These two are thread-safe. The version changes after the keys do.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
@@ -31,6 +32,7 @@ class LoginKeys {
   void poll_sources(const std::filesystem::path& stored_path);
 
   config_file::ConfigTable table_;
+  bool is_public_only_;
   tokens::ViewerTokenPolicy policy_;
   std::optional<std::string> url_;
   std::optional<std::filesystem::path> ca_path_;

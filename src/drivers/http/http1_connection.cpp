@@ -321,7 +321,9 @@ void Connection::handle_request(ErrorCode error) {
     accepts_chunks_ = message.version() >= 11;
     socket_->close_after(config.request_timeout, /*awaits_client=*/false);
     is_head_request_ = message.method() == beast_http::verb::head;
-    context_.dispatch_request(convert_request(message), message.target(),
+    HttpRequest request = convert_request(message);
+    request.client_address = socket_->get_client_address();
+    context_.dispatch_request(std::move(request), message.target(),
                               std::make_shared<Responder>(shared_from_this()));
   }
 }

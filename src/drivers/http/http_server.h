@@ -23,7 +23,8 @@ struct HttpRequest {
   std::map<std::string, std::string> query;    // Percent-decoded.
   std::map<std::string, std::string> headers;  // Names are in lower case.
   std::string body;
-  std::string target;  // The path and the query, as the client has encoded them.
+  std::string target;      // The path and the query, as the client has encoded them.
+  Address client_address;  // Only with HTTP/1.1.
 
   [[nodiscard]] std::optional<std::string> get_header(const std::string& lower_case_name) const;
   [[nodiscard]] std::optional<std::string> get_query_parameter(const std::string& name) const;
@@ -98,8 +99,7 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
   using AsyncHandler = std::function<void(const HttpRequest&, std::shared_ptr<HttpResponder>)>;
-  using Interceptor =
-      std::function<bool(const HttpRequest&, const std::shared_ptr<HttpResponder>&)>;
+  using Interceptor = std::function<bool(HttpRequest&, std::shared_ptr<HttpResponder>&)>;
 
   // The request has only a method, a target and headers. It must not throw.
   using UploadHandler = std::function<UploadDecision(const HttpRequest&)>;
@@ -113,7 +113,8 @@ class HttpServer {
   // Add all routes before start(). The first matching route answers.
   void add_route(std::string method, std::string path, Handler handler);
   void add_async_route(std::string method, std::string path, AsyncHandler handler);
-  // `interceptor` precedes all routes, and returns true if it answers the request.
+  // `interceptor` precedes all routes, and returns true if it answers the request. Otherwise the
+  // routes get the request and the responder as it has left them.
   void set_interceptor(Interceptor interceptor);
   // `handler` takes every request of HTTP/1.1, in place of the routes. The request_timeout then
   // applies to each read.

@@ -16,7 +16,7 @@ bool matches_path(std::string_view pattern, std::string_view path) {
 }  // namespace
 
 void ServerContext::dispatch_request(HttpRequest request, std::string_view target,
-                                     const std::shared_ptr<HttpResponder>& responder) const {
+                                     std::shared_ptr<HttpResponder> responder) const {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) {
     return responder->send({.status = 400, .body = "invalid request target\n"});

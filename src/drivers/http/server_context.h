@@ -17,7 +17,7 @@ struct Route {
 struct ServerContext {
   // Sets the path and the query of `request` from `target`, and calls the route's handler.
   void dispatch_request(HttpRequest request, std::string_view target,
-                        const std::shared_ptr<HttpResponder>& responder) const;
+                        std::shared_ptr<HttpResponder> responder) const;
   [[nodiscard]] HttpResponse get_header_limit_response() const;
   [[nodiscard]] HttpResponse get_body_limit_response() const;
 

@@ -36,8 +36,10 @@ bool SocketTable::evict_waiting_socket() {
 
 ServerSocket::ServerSocket(asio::ip::tcp::socket socket, SocketTable& table)
     : socket_(std::move(socket)), timer_(socket_.get_executor()), table_(table) {
-  table_.add_socket(*this);
   ErrorCode ignored_error;
+  const asio::ip::tcp::endpoint endpoint = socket_.remote_endpoint(ignored_error);
+  client_address_ = posix::from_socket_address(*endpoint.data(), Transport::tcp);
+  table_.add_socket(*this);
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
   setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_socket_bytes,
              sizeof(max_unsent_socket_bytes));
@@ -68,9 +70,7 @@ void ServerSocket::cancel_timeout() {
 }
 
 Address ServerSocket::get_source() const {
-  ErrorCode ignored_error;
-  const asio::ip::tcp::endpoint endpoint = socket_.remote_endpoint(ignored_error);
-  Address source{.ip = posix::from_socket_address(*endpoint.data(), Transport::tcp).ip};
+  Address source{.ip = client_address_.ip};
   if (!source.is_ipv4()) std::fill(source.ip.begin() + 8, source.ip.end(), 0);
   return source;
 }

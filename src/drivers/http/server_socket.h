@@ -66,6 +66,7 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   // Unset unless the connection waits for its client.
   [[nodiscard]] std::optional<TimePoint> get_wait_start_time() const { return wait_start_time_; }
+  [[nodiscard]] const Address& get_client_address() const { return client_address_; }
   // The client's IPv4 address or IPv6 /64 prefix.
   [[nodiscard]] Address get_source() const;
 
@@ -74,6 +75,7 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   std::optional<boost::beast::ssl_stream<asio::ip::tcp::socket&>> tls_stream_;
   asio::steady_timer timer_;
   SocketTable& table_;
+  Address client_address_;
   std::optional<TimePoint> wait_start_time_;
 };
 

@@ -206,6 +206,12 @@ std::vector<VerificationKey> parse_key_set(std::string_view text, bool is_public
   return keys;
 }
 
+bool has_signing_key(std::string_view text) {
+  const Json document = Json::parse(text);
+  return std::ranges::any_of(
+      document.at("keys"), [](const Json& jwk) { return jwk.contains("k") || jwk.contains("d"); });
+}
+
 TokenSigner create_token_signer(const std::string& key) {
   if (!is_pem(key)) {
     check_secret(key);

@@ -26,13 +26,15 @@ struct TokenSigner {
   std::function<Bytes(ByteView message)> sign_message;
 };
 
-// All three throw std::invalid_argument.
+// The parsers and create_token_signer throw std::invalid_argument.
 // `key` is a secret for HS256, and otherwise a public key in PEM.
 [[nodiscard]] VerificationKey parse_verification_key(const std::string& key,
                                                      TokenAlgorithm algorithm);
 // Ignores keys of other algorithms and uses, but at least one must remain. A set that `is_public`
 // has no usable HS256 key.
 [[nodiscard]] std::vector<VerificationKey> parse_key_set(std::string_view text, bool is_public);
+// True if a key of the set `text`, which parse_key_set accepts, has a secret or a private part.
+[[nodiscard]] bool has_signing_key(std::string_view text);
 // `key` is an HS256 secret, or a private key in PEM.
 [[nodiscard]] TokenSigner create_token_signer(const std::string& key);
 

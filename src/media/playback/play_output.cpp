@@ -28,9 +28,14 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
   messages_.set_cdn_fallback(options.cdn_fallback);
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
-    server_.emplace(*options.listen_address, options.max_rate, options.cdn);
-    spdlog::info("watch at http://{0}/ or open http://{0}/stream.ts or http://{0}/stream.m3u8",
-                 format_address(server_->get_address()));
+    server_.emplace(*options.listen_address, options.max_rate, options.cdn, options.device_policy);
+    const std::string address = format_address(server_->get_address());
+    if (options.device_policy) {
+      spdlog::info("devices watch at http://{}/stream.m3u8?access_token=VIEWER_TOKEN", address);
+    } else {
+      spdlog::info("watch at http://{0}/ or open http://{0}/stream.ts or http://{0}/stream.m3u8",
+                   address);
+    }
   }
   if (!options.events_path.empty()) {
     events_writer_.emplace(options.events_path, max_events_pipe_delay);

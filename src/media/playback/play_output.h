@@ -22,6 +22,7 @@ struct PlayOutputOptions {
   Bitrate max_rate;                     // The page applies it to the overflow.
   cmaf_gateway::CdnOptions cdn;
   CdnFallback cdn_fallback;
+  std::optional<DevicePolicy> device_policy;  // Unset: anyone may read `listen_address`.
 };
 
 // No method blocks, except finish_output().

@@ -7,17 +7,24 @@
 
 #include "drivers/http/web_assets.h"
 #include "drivers/posix/clock.h"
+#include "media/cmaf_gateway/manifest_responder.h"
 
 namespace fogrelay::playback {
 
 PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
-                               const cmaf_gateway::CdnOptions& cdn)
+                               const cmaf_gateway::CdnOptions& cdn,
+                               const std::optional<DevicePolicy>& device_policy)
     : server_({.address = address}),
+      authorizer_{device_policy},
       status_{.max_rate = max_rate},
       cdn_proxy_{server_, cdn},
       gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
       is_gateway_active_{!cdn.routes.empty()} {
-  server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_request, this));
+  if (authorizer_) {
+    server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_device_request, this));
+  } else {
+    server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_request, this));
+  }
   frame_source_.add_sink(page_service_);
   http::add_asset_routes(server_, "player/index.html");
   server_.add_route("GET", "/status.json", [this](const auto&) { return get_status_response(); });
@@ -107,11 +114,29 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
 
 void PlaybackServer::expire_requests() {
   server_.post([this] {
+    if (authorizer_)
+      authorizer_->handle_timeout(posix::get_monotonic_time(), posix::get_wall_time());
     gateway_.handle_timeout(posix::get_monotonic_time());
     broadcaster_.handle_timeout(posix::get_monotonic_time());
     frame_source_.handle_timeout(posix::get_monotonic_time());
     hls_service_.answer_blocked_requests(posix::get_monotonic_time());
   });
+}
+
+// The page would let a device start a transcoder, and the status has the box's own overflow URLs.
+bool PlaybackServer::intercept_device_request(http::HttpRequest& request,
+                                              std::shared_ptr<http::HttpResponder>& responder) {
+  const std::optional<std::string> base_path = authorizer_->authorize_request(
+      posix::get_monotonic_time(), posix::get_wall_time(), request, responder);
+  if (!base_path) return true;
+  const std::string& path = request.path;
+  if (is_gateway_active_ && path != "/status.json") {
+    cmaf_gateway::rebase_manifest_response(*base_path, request, responder);
+    return intercept_request(request, responder);
+  }
+  if (path == "/stream.ts" || path == "/stream.m3u8" || path.starts_with("/hls/")) return false;
+  responder->send({.status = 404, .body = "no such path\n"});
+  return true;
 }
 
 // The source's paths may equal those of the other routes.

@@ -7,6 +7,7 @@
 #include "drivers/http/http_server.h"
 #include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/gateway.h"
+#include "media/playback/device_authorizer.h"
 #include "media/playback/hls/hls_service.h"
 #include "media/playback/page/page_service.h"
 #include "media/playback/ts_broadcaster.h"
@@ -17,9 +18,10 @@ namespace fogrelay::playback {
 // Call the methods from one thread. They pass their work to the server's thread and never block.
 class PlaybackServer {
  public:
-  // Throws std::runtime_error if `address` cannot be bound.
-  PlaybackServer(const Address& address, Bitrate max_rate,
-                 const cmaf_gateway::CdnOptions& cdn = {});
+  // Throws std::runtime_error if `address` cannot be bound. With `device_policy`, it serves only
+  // the stream, and only to devices with a valid token.
+  PlaybackServer(const Address& address, Bitrate max_rate, const cmaf_gateway::CdnOptions& cdn,
+                 const std::optional<DevicePolicy>& device_policy);
   ~PlaybackServer() { server_.stop(); }
 
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
@@ -55,6 +57,9 @@ class PlaybackServer {
     Duration delay{};
   };
 
+  // Both return true if they answer the request.
+  [[nodiscard]] bool intercept_device_request(http::HttpRequest& request,
+                                              std::shared_ptr<http::HttpResponder>& responder);
   [[nodiscard]] bool intercept_request(const http::HttpRequest& request,
                                        const std::shared_ptr<http::HttpResponder>& responder);
   void add_chunk(const std::shared_ptr<const OwnedChunk>& chunk);
@@ -63,6 +68,7 @@ class PlaybackServer {
   http::HttpServer server_;
   bool follows_skip_ = false;
   // For the server's thread.
+  std::optional<DeviceAuthorizer> authorizer_;
   TsBroadcaster broadcaster_;
   FrameSource frame_source_;
   HlsService hls_service_{frame_source_};
