@@ -80,10 +80,16 @@ int count_shared_line_failures(Duration second_join_time, bool checks_rates = tr
     cluster.run_for(second_join_time);
     TestNode& second_player = cluster.add_player();
     second_player.link_owner = &first_player;
-    cluster.run_for(40s);
+    cluster.run_for(20s);
+    // Each viewer's probes lower the other one for some seconds, so one instant is no measure.
+    double mean_kbps = 0;
+    for (int second = 0; second < 20; ++second) {
+      cluster.run_for(1s);
+      mean_kbps +=
+          (first_player.renditions.back().first + second_player.renditions.back().first) / 20.0;
+    }
     if (checks_rates) {
-      EXPECT_GT(first_player.renditions.back().first + second_player.renditions.back().first,
-                500 * mbps);
+      EXPECT_GT(mean_kbps, 500 * mbps);
     }
     bool has_failed = false;
     for (const TestNode* player : {&first_player, &second_player}) {
@@ -196,11 +202,10 @@ bool has_policed_player(const std::function<bool(const TestNode&)>& predicate) {
   return false;
 }
 
-// journal/bugs/policed-viewer-skips-before-switch.md
-TEST(SlowLineTest, OpenBugPolicedViewerIsLoweredBeforeItSkipsForASecond) {
+TEST(SlowLineTest, PolicedViewerIsLoweredBeforeItSkipsForASecond) {
   const bool has_skipped =
       has_policed_player([](const TestNode& player) { return player.skipped_count >= 7; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_skipped), "has_skipped");
+  EXPECT_FALSE(has_skipped);
 }
 
 // journal/bugs/policer-reported-as-shortage.md
