@@ -46,7 +46,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## Repair and recovery
 
-- [deadline-guard](deadline-guard.md): One component that makes the last request for each chunk. The removed rules are in [removed-repair-heuristics.patch](removed-repair-heuristics.patch).
+- [request-budget](request-budget.md): One budget for a player's requests, why the kickoff collapsed, and a window for policed lines.
+- [deadline-guard](deadline-guard.md): One component, now `RequestHedger`, that makes the last request for each chunk. The removed rules are in [removed-repair-heuristics.patch](removed-repair-heuristics.patch).
 - [late-requests](late-requests.md): Why requests still missed their deadline, requests by number, and what still fails. A rejected deletion is in [six-player-heuristics.patch](six-player-heuristics.patch).
 - [requests-before-the-deadline](requests-before-the-deadline.md): The earlier rules for asking an edge before each deadline. *Replaced* by [deadline-guard](deadline-guard.md).
 - [repair-policy](repair-policy.md): Repair as small policies, and the gain of each. *Replaced in part* by [deadline-guard](deadline-guard.md).
@@ -289,7 +290,7 @@ model testers and a code review made at that commit.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
 - [duplicate-repairs-congest-narrow-lines](bugs/duplicate-repairs-congest-narrow-lines.md): A viewer who falls behind on a narrow line can keep skipping, because two edges send each late chunk. *Open.*
 - [earlier-decline-admits-old-keyframe](bugs/earlier-decline-admits-old-keyframe.md): A player switched to a keyframe that was too old to request, because it had declined another offer long before.
-- [servers-saturate-on-match-day](bugs/servers-saturate-on-match-day.md): Servers with the real programs' CPU time collapse on match day. *Open.*
+- [servers-saturate-on-match-day](bugs/servers-saturate-on-match-day.md): Servers with the real programs' CPU time collapse on match day.
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load.
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
 - [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lost their order among themselves.
@@ -579,7 +580,7 @@ model testers and a code review made at that commit.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
 - [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap.
 - [policed-viewer-keeps-skipping](bugs/policed-viewer-keeps-skipping.md): A viewer whose line became policed could stay on its rendition, and skip most chunks for over 30 s.
-- [policed-viewer-skips-before-switch](bugs/policed-viewer-skips-before-switch.md): A viewer whose line becomes policed can skip for up to about 3 s before it is lowered. *Open.*
+- [policed-viewer-skips-before-switch](bugs/policed-viewer-skips-before-switch.md): A viewer whose line becomes policed can skip for up to about 3 s before it is lowered.
 - [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raised the packing alarm.
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
@@ -609,7 +610,7 @@ model testers and a code review made at that commit.
 - [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
-- [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with mildly throttled UDP, skips although its line carries the stream. *Open.*
+- [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue skips although its line carries the stream. *Open.*
 - [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame can be omitted before a loss, and unaligned audio can start inside a frame. *Open.*
 
 ### Page and packager

@@ -19,6 +19,8 @@ eight cases above. With real players at half of the rate, a model tester still s
 up to 223 with a bucket of 390 kB, and 254 to 615 with 2% loss on the line. In the last case, one retransmission probably fails
 `TcpLossProbe`, which is repeated only after 15 s: see `OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp`.
 
-**Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing` and `OpenBugLimitAboveHalfTheStreamRateCausesNoSkip`
-are expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
+[A window on policed lines](../request-budget.md#towards-one-owner-of-the-downlink) fixed the other two of the eight cases, which `LimitAboveHalfTheStreamRateCausesNoSkip` runs.
+
+**Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing`
+is expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
 trials skips one chunk, which was not traced.
