@@ -25,7 +25,7 @@ The kernel alone needs 4.7 µs, so 600,000 requests cost at least 2.8 cores, and
 | Option | Verdict |
 |---|---|
 | Several edges in one process, each with a share of the ledger and of the egress limit | Not built. A power cut does not hit the shares evenly, `rate_cap` would need leases of tokens between threads, and the simulator would no longer run the production code |
-| Shards that answer repairs themselves, from a published copy of each session | Not built. A repair would overtake feeds, and a revocation would race with it. It is the next step beyond about 700,000 a second |
+| Shards that answer repairs themselves, from a published copy of each session | Not built. A repair would overtake feeds, and a revocation would race with it. It is the next step: one thread ends at 500,000 to 700,000 a second |
 | Shards for sockets, WebRTC, decryption and sending, around one thread that decides (**chosen**) | One pacer counts every byte, so `rate_cap` stays exact. The role has no lock, except in a table of channel keys |
 
 A site that needs more than one such thread runs several edges.
@@ -68,8 +68,35 @@ are unacknowledged. By calculation that saves 37% of the acknowledgements at 3 r
 ThreadSanitizer, on the drivers, the channel server and the edge's egress, found no race in them in a small site with browsers, with and without half of its CPU time. Its one report was
 from a `std::stop_token` in code that was not instrumented.
 
+## Results
+
+Three alternating rounds of `make bench` on an idle 32-vCPU AMD EPYC, each commit with its own load generator, and no wrong byte. The machine above is an Intel Xeon.
+
+| Rounds 1, 2, 3 | `461ddedd` | `035885ab` |
+|---|---|---|
+| Match day on six cores: cores used | 4.23, 4.30, 4.30 | 4.63, 4.73, 4.73 |
+| Answered before the peak, % | 99.96, 94.7, 98.0 | 100, 100, 100 |
+| In the peak | 14, 15, 21 | 67, 58, 60 |
+| In the cut | 10, 24, 25 | 73, 74, 78 |
+| After the cut | 68, 59, 63 | 97.6, 99.2, 96.5 |
+| Feed p99 before the peak, ms | 71, 266, 129 | 33, 35, 42 |
+| In the worst phase | 1,925, 1,286, 1,286 | 79, 57, 76 |
+| MiB | 145, 145, 139 | 178, 179, 175 |
+| Twelve cores: most repairs answered a second | 182,000, 150,000, 112,000 | 613,000, 489,000, 480,000 |
+| Answered at 700,000 offered, % | 2, 3, 0.4 | 50, 24, 33 |
+| Worst feed p99 up to the highest step, ms | 1,917, 1,769, 1,884 | 57, 54, 51 |
+| Half the CPU time: delivered, % | 39, 37, 53 | 73, 73, 73 |
+| Feed p99, ms; recovery, s | 1,868 to 1,925; 5.7 or more | 96 to 125; 0.69, 0.65, 0.76 |
+| Whole streams, times nginx with TLS | 2.55, 2.61, 2.72 | 2.66, 2.31, 2.58 |
+
+**The peak misses its targets on this machine,** although it met them on the Xeon. The same steady load takes 4.1 to 4.4 cores here, against 2.0 to 3.3, and the role's thread is at 90 to 95% at
+400,000 requests even with twelve cores. It was not profiled here. Moving cache lines between core complexes may be the cause. Shards that answer repairs themselves are therefore needed sooner than we estimated.
+
+Beyond saturation the feeds stay whole, but the answered repairs fall, to 110,000 to 180,000 of 800,000. We do not know how much of that is the clients, whose 14 threads are nearly full there.
+The simulator's costs are the Xeon's, so they overstate this machine's limit on six cores by about 60%.
+
 ## What is left
 
 - Every 250 ms, the renditions' survey and limits scan all sessions: 7 ms for 40,000.
 - A new channel costs the role's thread 60 µs for its cookie, token and lease, and the key exchange of a viewer with a lease runs there too.
-- Batches and receive buffers of the shards take memory: a full site with browsers has about 145 MiB.
+- Batches and receive buffers of the shards take memory: a full site with browsers has 145 to 180 MiB.

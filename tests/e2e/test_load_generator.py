@@ -14,6 +14,7 @@ from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 
 sys.path.append(str(REPOSITORY / "benchmarks"))
 import run_benchmarks
+from open_bugs import OpenBugError
 
 pytestmark = pytest.mark.real_time
 
@@ -74,10 +75,21 @@ def test_each_case_of_make_bench_yields_the_figures_of_its_headlines(tmp_path, n
     assert [key for key, value in headlines.items() if value is None] == []
 
 
-@pytest.mark.skipif(
+requires_full_site = pytest.mark.skipif(
     "FOGRELAY_TEST_FULL_SITE" not in os.environ,
     reason="needs root and 24 idle cores; set FOGRELAY_TEST_FULL_SITE=1",
 )
+
+
+@requires_full_site
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-sheds-repairs-in-a-peak.md")
+def test_edge_on_six_cores_answers_the_repairs_of_a_peak(tmp_path):
+    report = run_benchmark_script(tmp_path, "site_match_day_sender_only")
+    if (answered_fraction := report["match_day_answered_repair_fraction"]) < 0.999:
+        raise OpenBugError(f"answered_fraction is {answered_fraction}")
+
+
+@requires_full_site
 def test_edge_with_half_its_cpu_time_delivers_40_percent(tmp_path):
     report = run_benchmark_script(tmp_path, "site_half_cpu_sender_only")
     assert report["site_without_repairs_half_cpu_delivered_fraction"] >= 0.4
