@@ -50,12 +50,14 @@ Program create_steering_program(std::size_t thread_count,
   add_source_sum(program, /*address_offset=*/12, /*port_offset=*/20);
   program.push_back({.code = BPF_JMP | BPF_JA, .k = sum_size});
   add_source_sum(program, /*address_offset=*/20, /*port_offset=*/40);
-  program.insert(program.end(), {{.code = BPF_ALU | BPF_MUL | BPF_K, .k = hash_multiplier},
-                                 {.code = BPF_ALU | BPF_RSH | BPF_K, .k = 16},
-                                 {.code = BPF_ALU | BPF_MOD | BPF_K,
-                                  .k = static_cast<std::uint32_t>(thread_count)},
-                                 {.code = BPF_ALU | BPF_ADD | BPF_K, .k = 1},
-                                 {.code = BPF_RET | BPF_A}});
+  program.insert(
+      program.end(),
+      {{.code = BPF_ALU | BPF_MUL | BPF_K, .k = hash_multiplier},
+       {.code = BPF_ALU | BPF_RSH | BPF_K, .k = 16},
+       {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<std::uint32_t>(thread_count)},
+       // NOLINTNEXTLINE(misc-redundant-expression): BPF_ADD and BPF_K are both 0.
+       {.code = BPF_ALU | BPF_ADD | BPF_K, .k = 1},
+       {.code = BPF_RET | BPF_A}});
   return program;
 }
 
