@@ -125,8 +125,9 @@ def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count,
         server_rows[-1][name] - server_rows[-6][name]
         for name in ("role_thread_busy_seconds_total", "all_cores_busy_seconds_total")
     )
-    # A server that sheds handshakes is briefly idle after each backlog.
-    assert busy_seconds > 4 if is_saturated else busy_seconds < 1
+    # A scheduler that sheds handshakes is briefly idle after each backlog.
+    min_busy_seconds = {"edge": 4.5, "scheduler": 4}[role]
+    assert busy_seconds > min_busy_seconds if is_saturated else busy_seconds < 1
     assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
     if not is_saturated:
         assert_promises_kept(exit_code, report)

@@ -47,6 +47,7 @@ def test_player_follows_a_switch_and_continues_through_failures(internet, player
         viewer.wait_until_cdn_is_unused()
         stalls_ms = viewer.run_faults(nodes)
         check_strict_limit(not any(stalls_ms.values()), f"stalls of {stalls_ms} ms")
+        assert sum(map(sum, stalls_ms.values())) < 2000, stalls_ms
         assert viewer.check_objects() >= 40 and viewer.get_statistics()["abortedCount"] == 0
 
 

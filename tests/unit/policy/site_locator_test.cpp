@@ -117,6 +117,7 @@ TEST_F(SiteLocatorTest, FindsTheNearestOfThreeHundredSitesDespiteJitterAndDeadSc
       near_count += get_distance(site_id, nearest_id) < 3ms ? 1 : 0;
       EXPECT_LT(get_distance(site_id, nearest_id), 7ms) << site_id;
       EXPECT_LE(home.probed_ids.size(), SiteLocator::max_candidate_count);
+      EXPECT_LT(home.probe_count, 150);
     }
     EXPECT_GE(near_count, 27);  // That is the exact site, or on the grid one of its neighbors.
   }

@@ -306,7 +306,7 @@ TEST_P(InputFilterTest, KeepsTheOrderAndSendsOnlyWhatTheNodeAllows) {
         client, [&](const Address&, ByteView reply) { replies.push_back(reply[0]); });
   }
   EXPECT_EQ(node.datagrams, expected_datagrams);
-  EXPECT_THAT(replies, testing::UnorderedElementsAreArray(expected_replies));
+  EXPECT_EQ(replies, expected_replies);
 }
 
 TEST_P(InputFilterTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause) {
