@@ -10,9 +10,10 @@ namespace {
 
 constexpr Duration growth_window = 3s;
 constexpr Duration max_restore_wait = 6s;
-constexpr Duration max_covered_wait = 3s;   // After it, the ledger has overestimated the supply.
-constexpr Duration raise_pause = 4s;        // After the edge's last revocation.
-constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
+constexpr Duration max_covered_wait = 3s;      // After it, the ledger has overestimated the supply.
+constexpr Duration raise_pause = 4s;           // After the edge's last revocation.
+constexpr Duration shortage_duration = 3s;     // Longer than a player's renewal interval.
+constexpr Duration supply_update_delay = 10s;  // Until then, the supply may include failed nodes.
 constexpr Duration cut_onset_duration = 3s;
 // The other edges spend the same budget, and their reports lag.
 constexpr double raise_gain = 0.5;
@@ -20,11 +21,15 @@ constexpr double raise_gain = 0.5;
 // in_place_edge_share of the stream that its switch reserves.
 constexpr double max_in_place_utilization = 0.9;
 constexpr double in_place_edge_share = 0.3;
+constexpr double min_intact_supply_share = 0.85;
+constexpr double peak_supply_decay = 0.999;  // In each call of plan_switches.
 constexpr double min_idle_fog_share = 0.03;
 constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
 // An edge that could replace this share of its players' fog stripes needs no keyframe hold.
 constexpr double max_replaced_fog_share = 0.5;
+// A smaller edge refuses stripes without any failure, and its players would step down needlessly.
+constexpr double min_hold_stream_count = 4;
 // While players hold keyframes and fog slots are idle, a raise reserves this share of its stream,
 // and the edge keeps this share of the increase. See journal/step-down.md.
 constexpr double held_raise_edge_share = 0.15;
@@ -32,7 +37,7 @@ constexpr double idle_fog_edge_share = 0.08;
 // On a smaller edge, the demands of a few raises do not average out.
 constexpr double min_overcommit_stream_count = 15;
 // These are shares of the reserve.
-constexpr double max_lent_share = 0.6;
+constexpr double max_lent_share = 0.4;
 constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
 constexpr double min_cut_share = 0.25;
 constexpr double cut_growth_share = 0.15;  // After the onset, as further nodes fail.
@@ -221,7 +226,10 @@ void RenditionPlanner::update_step_down() {
   Ledger& ledger = context_.ledger;
   context_.should_hold_keyframes =
       !context_.settings.low_delay &&
+      ledger.get_capacity() >=
+          context_.tracks.get_largest_track().get_stream_rate() * min_hold_stream_count &&
       ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
+  peak_supply_ = std::max(ledger.get_player_supply(), peak_supply_ * peak_supply_decay);
   ledger.set_lent_reserve(can_overcommit() ? std::min(ledger.get_whole_reserve() * max_lent_share,
                                                       survey_.revocable_rate / 2)
                                            : ByteRate{});
@@ -251,6 +259,8 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
 
 bool RenditionPlanner::has_fog_room(ByteRate increase) const {
   const Ledger& ledger = context_.ledger;
+  // After a failure, the idle slots are on too few nodes to take the players as they are.
+  if (ledger.get_player_supply() < peak_supply_ * min_intact_supply_share) return false;
   return ledger.get_rates().playing - ledger.get_rates().direct + survey_.playing_change +
              increase <=
          ledger.get_player_supply() * max_in_place_utilization;
@@ -260,7 +270,7 @@ bool RenditionPlanner::has_fog_room(ByteRate increase) const {
 // can step down at its held keyframe.
 double RenditionPlanner::get_switch_share(const SwitchCandidate& candidate,
                                           const EdgeTrack& target) const {
-  if (!context_.should_hold_keyframes || candidate.edge_share > in_place_edge_share) return 1;
+  if (candidate.edge_share > in_place_edge_share) return 1;
   return 1 - candidate.track->get_stream_rate() / target.get_stream_rate();
 }
 
@@ -282,8 +292,9 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
     const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();
     const bool is_covered = increase <= spare_rate;
-    const bool keeps_fog_nodes =
-        !is_behind && candidate.edge_share <= in_place_edge_share && has_fog_room(increase);
+    const bool keeps_fog_nodes = !is_behind && now - candidate.switch_time > supply_update_delay &&
+                                 candidate.edge_share <= in_place_edge_share &&
+                                 has_fog_room(increase);
     ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate /
                                               (keeps_fog_nodes ? in_place_edge_share : 1.0) -
                                           unfilled_rate
@@ -296,10 +307,8 @@ void RenditionPlanner::restore_players(TimePoint now) {
           to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
           ledger.get_stripe_rate(usage.track_id) * (has_waited ? usage.stripe_counts.fog : 0);
     }
-    const double edge_share =
-        is_covered && !keeps_fog_nodes ? get_switch_share(candidate, *target) : 1;
-    if (switcher_.get_reserved_rate(candidate.peer, *target, edge_share) > free_rate) return;
-    start_switch(now, candidate, *target, edge_share);
+    if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
+    start_switch(now, candidate, *target);
     spare_rate -= increase;
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;

@@ -70,7 +70,7 @@ class RenditionPlanner {
   void update_cut_rate(TimePoint now);
   // True if the fog nodes have room for `increase` beyond the pending switches.
   [[nodiscard]] bool has_fog_room(ByteRate increase) const;
-  // The share of `target` that a switch up reserves while the fog nodes are nearly full.
+  // The share of `target` that a raise reserves while the fog nodes are nearly full.
   [[nodiscard]] double get_switch_share(const SwitchCandidate& candidate,
                                         const EdgeTrack& target) const;
   void restore_players(TimePoint now);
@@ -91,6 +91,7 @@ class RenditionPlanner {
   std::uint32_t waiting_count_ = 0;
   RemoteAudience remote_;
   ByteRate join_credit_;
+  ByteRate peak_supply_;                                    // Of the fog nodes. It decays.
   std::deque<std::pair<TimePoint, double>> player_counts_;  // Of the cluster.
   double join_rate_ = 0;
   TimePoint surplus_time_;                     // When the reserve was last whole.

@@ -19,7 +19,8 @@ constexpr double max_guard_ratio = 0.6;
 constexpr double max_risk_guard_ratio = 0.8;  // While stripes are missing.
 constexpr double max_fresh_age_ratio = 0.25;  // After it, only an urgent switch replaces it.
 constexpr double step_down_age_ratio = 0.5;   // A refused player must now decide.
-// These two are of the first chunk that is not ready.
+// These three are of the first chunk that is not ready.
+constexpr double min_blocked_ratio = 0.25;
 constexpr double risk_delay_ratio = 0.3;
 constexpr double blocked_delay_ratio = 0.4;
 constexpr double late_edge_ratio = 0.08;  // Of the edge's queue.
@@ -212,9 +213,14 @@ bool RenditionSwitcher::must_step_down(TimePoint now, bool is_refused) const {
       delay > scale_duration(deadline, blocked_delay_ratio) ||
       (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
   const std::size_t loss_count = losses_.count_recent_losses();
-  if (!is_due || loss_count == 0) return false;
-  const bool is_complete = client_.get_planner().is_complete();
-  if (is_refused && !is_complete) return loss_count > 1 || delay > get_backlog_budget(settings_);
+  if (!is_due || loss_count == 0 || (now >= guard_end_time_ && !settings_.low_delay)) return false;
+  // Replacements that a scheduler has named have the missing chunks too.
+  const bool awaits_replacements =
+      timeline_.get_fog().get_supply().expected.count() >= data_stripe_count;
+  if (is_refused && !client_.get_planner().is_complete() && !awaits_replacements &&
+      delay > scale_duration(deadline, min_blocked_ratio)) {
+    return loss_count > 1 || delay > get_backlog_budget(settings_);
+  }
   // An edge refuses no grant for the repairs that replace slow nodes, so its queue is the evidence.
   return held_time && first_guarded_sequence_.is_set() && loss_count >= min_unrefused_loss_count &&
          client_.get_edges().get_current().queue_delay >
@@ -273,6 +279,7 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   set_rendition(track, reason);
   is_switch_announced_ = is_offer_late_ = false;
   losses_.change_track();
+  if (rendition_.is_raise_recent) losses_ = {};  // The raise may have caused them.
   decline_time_.reset();
   first_switch_sequence_ = first_waiting_sequence_ = first_guarded_sequence_ = {};
   ++switch_count_;

@@ -1,5 +1,7 @@
 // A loss of fog nodes beyond the edges' reserve. See journal/step-down.md.
 #include "ladder_cluster.h"
+#include "roles/player/renditions/rendition_policy.h"
+#include "roles/player/renditions/source_losses.h"
 
 namespace fogrelay::player {
 namespace {
@@ -55,7 +57,6 @@ INSTANTIATE_TEST_SUITE_P(Phases, StepDownPhaseTest, testing::Values(0, 250, 500,
 TEST(StepDownTest, SurvivingNodesCarryTheLowestRenditionWithoutAScheduler) {
   SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
   const std::vector<TestNode*> players = add_settled_players(cluster);
-  for (TestNode* player : players) set_ceiling(*player, 4000);
   stop_schedulers(cluster);
   cluster.kill_fog_nodes(fog_count / 2);
   cluster.run_for(2s);
@@ -94,6 +95,27 @@ TEST(StepDownTest, SingleRenditionIsNotHeld) {
 TEST(StepDownTest, NothingIsHeldWhileTheEdgeCouldReplaceHalfOfTheNodes) {
   SmallCluster cluster({}, 100, fog_count, 1, true, make_ladder());
   EXPECT_LT(measure_max_delay(cluster, *add_settled_players(cluster)[0]), 300ms);
+}
+
+TEST(StepDownTest, RecentRaiseFallsBackToTheEntitlement) {
+  RenditionState state{.current_rate = {4'000'000}, .admitted_rate = {1'200'000}, .is_short = true};
+  EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{lowest_rate, SwitchReason::shortage}));
+  state.is_raise_recent = true;
+  EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{state.admitted_rate, SwitchReason::shortage}));
+}
+
+TEST(SourceLossesTest, CountsOnlyRecentLossesOfNeededStripes) {
+  SourceLosses losses;
+  const TimePoint start{10s};
+  for (const std::size_t live_count : {22, 20, 18, 20, 19}) losses.record_supply(start, live_count);
+  EXPECT_EQ(losses.count_recent_losses(), 3);
+  losses.change_track();
+  losses.record_supply(start + 1s, 0);
+  EXPECT_EQ(losses.count_recent_losses(), 3);
+  EXPECT_TRUE(losses.has_recent_supply(start + 1s));
+  losses.record_supply(start + 5s, 0);
+  EXPECT_EQ(losses.count_recent_losses(), 0);
+  EXPECT_FALSE(losses.has_recent_supply(start + 5s));
 }
 
 }  // namespace

@@ -1,0 +1,61 @@
+"""Failures of a third of a full system's supply, in the simulator. See journal/step-down.md."""
+
+import pytest
+from test_bench import run_bench
+
+SCENARIO = """name = "large-failure"
+duration_s = 27
+
+[stream]
+keyframe_ratio = 8
+lower_renditions_kbps = [2400, 1200, 500]
+
+[edges]
+site_count = 1
+total_mbps = 110
+isp_shares = [0.65, 0.35]
+
+[[fog]]
+count = 50
+uplink_mbps = [14, 26]
+
+[[players]]
+count = 260
+join_start_s = 1
+join_duration_s = 6
+
+[[events]]
+at_s = 14
+spread_s = 2
+"""
+EVENTS = {
+    "scattered": 'kind = "kill"\nrole = "fog"\nfraction = 0.35',
+    "one-isp": 'kind = "power_cut"\nisp = 1\nfraction = 1',
+    "throttled": 'kind = "fog_slow"\nfraction = 0.35\nuplink_ratio = 0.2',
+    "policed": 'kind = "fog_policer"\nisp = 1\nfraction = 1\nuplink_mbps = 4',
+    "no-scheduler": 'kind = "kill"\nrole = "fog"\nfraction = 0.2\n'
+    '[[events]]\nat_s = 14\nkind = "kill"\nrole = "scheduler"\nfraction = 1',
+}
+OPEN_BUG = pytest.mark.xfail(reason="journal/bugs/policed-nodes-cause-no-step-down.md")
+
+
+def run_failure(directory, name, *options):
+    path = directory / "scenario.toml"
+    path.write_text(f"{SCENARIO}{EVENTS[name]}\n")
+    return run_bench(directory, path, "--mode", "sim", *options)[1]
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[OPEN_BUG] if name == "policed" else []) for name in EVENTS]
+)
+def test_viewers_step_down_without_a_skip(tmp_path, name):
+    report = run_failure(tmp_path, name)
+    assert report["players"]["admitted"] > 200
+    assert report["violation_details"] == []
+    assert report["skip_free_fraction"] >= 0.98
+
+
+def test_low_delay_setting_lowers_the_delay_and_gives_up_the_protection(tmp_path):
+    report = run_failure(tmp_path, "throttled", "--set", "low_delay=true")
+    assert report["timeline"][12]["p99_ms"] < 600
+    assert report["skip_free_fraction"] < 0.98
