@@ -66,6 +66,23 @@ c-ares 1.18 ignores `options timeout:`, and asked a second server after 5.0 s. I
 so a slow answer still has 15 s in all. The first chunk now arrives after 1.2 s with a silent first server, against 5.3 s, and after
 1.3 s with a lost AAAA answer. Four of the five cases in `test_library_dns_faults.py` fail with the earlier library.
 
+## A page behind NAT64
+
+A page has only IPv4 literals, and no DNS with which to learn the prefix. Its fog share was 0.00.
+
+| Option | Verdict |
+|---|---|
+| A second candidate with `64:ff9b::/96` in every connection | Not tried. It misses a network's own prefix, and adds a check to each dual-stack viewer's joins, whose [order matters](punch-order.md) |
+| An ICE candidate with the host name `ipv4only.arpa` | Chosen. Chromium resolves it, and `getStats` shows the synthesized address. Firefox reports no such candidate |
+
+The page tries that only after 1 s in which no peer has answered, at most every 10 s, so a connection that works is never delayed. An IPv4
+answer clears the prefix. No answer keeps it, so that an outage closes no connection. Behind TAYGA, with its own prefix, Chromium then reaches a fog
+share of 0.95.
+
+The first attempt used port 9, and Chromium silently formed no pair. It also gathers no candidate at all on a Linux device without any IPv4
+address: its log says that the mDNS responder failed to start, and gathering works once mDNS is disabled or the device has an unrouted IPv4
+address. The page can do neither. That case and Firefox have tests that are expected to fail.
+
 ## Shared addresses
 
 Of 560 viewers on one address without UDP, 512 played on two idle edges. Counting only connections without a channel would
@@ -80,6 +97,6 @@ listener that a page tries after the first, and an overflow URL from the web sit
 
 ## Not done
 
-- A page behind NAT64 has only IPv4 literals.
+- Behind NAT64, Firefox uses no fog nodes, and neither does Chromium on a device without any IPv4 address.
 - A carrier that gives each destination another public address is not classified. Players learn it by path class.
 - Finding one's site took 626 flows on 300 sites. [home-location.md](home-location.md#twelve-flows-in-place-of-300) has the new search.

@@ -1,6 +1,7 @@
 // The WebRTC connections to edges, schedulers and fog nodes. Only a page can create them. The worker
 // sends datagrams on a data channel, and receives them as the RTP payloads of an audio track. An engine
 // without RTCRtpScriptTransform also receives them on the data channel.
+import { applyPrefix, discoverPrefix, isTranslatable } from "./nat64.js";
 import { detectNatBehavior } from "./nat_probe.js";
 import { findOpusPayloadType, formatAnswer } from "./session_description.js";
 import { MAX_BUFFERED_SIZE } from "./websocket_relay.js";
@@ -12,6 +13,9 @@ const MAX_UNCOLLECTED_COUNT = 100;
 const MEMORY_PRESSURE_SIZE = 128 << 20;
 // It tells a node to send on the channel. A lower id is the payload type of Opus.
 const RECEIVING_CHANNEL_ID = 128;
+// A page looks for a NAT64 only while no peer answers, so it never delays a connection that works.
+const NAT64_DISCOVERY_DELAY_MS = 1000;
+const NAT64_DISCOVERY_INTERVAL_MS = 10000;
 
 let uncollectedCount = 0;
 // Chromium has it from version 84.
@@ -54,6 +58,8 @@ export class PeerConnections {
   #peers = new Map();
   /** @type {Map<number, RTCDataChannel>} Those that the engine cannot transfer to the worker. */
   #relayedChannels = new Map();
+  #nat64Prefix = "";
+  #nextDiscoveryTime = 0;
 
   /** @param {Worker} worker */
   constructor(worker) {
@@ -79,7 +85,9 @@ export class PeerConnections {
         const mappingConnection = new RTCPeerConnection(configuration);
         const filterConnection = new RTCPeerConnection(configuration);
         connections.push(mappingConnection, filterConnection);
-        return detectNatBehavior(mappingConnection, filterConnection, request);
+        const edge = applyPrefix(request.edge, this.#nat64Prefix);
+        const scheduler = applyPrefix(request.scheduler, this.#nat64Prefix);
+        return detectNatBehavior(mappingConnection, filterConnection, { ...request, edge, scheduler });
       })
       .then((behavior) => this.#worker.postMessage({ type: "natBehavior", ...behavior }))
       .catch(() => {}) // The module repeats a probe that has no result.
@@ -137,8 +145,32 @@ export class PeerConnections {
       if (connection.connectionState === "failed") this.#reportFailure(id);
     };
     await connection.setLocalDescription(await connection.createOffer());
-    const sdp = formatAnswer(connection.localDescription?.sdp ?? "", request);
+    const addresses = request.addresses.map((address) => applyPrefix(address, this.#nat64Prefix));
+    const sdp = formatAnswer(connection.localDescription?.sdp ?? "", { ...request, addresses });
     await connection.setRemoteDescription({ type: "answer", sdp });
+    if (!request.addresses.some(isTranslatable)) return;
+    // A browser that refuses a candidate with a host name keeps using WebSockets.
+    setTimeout(() => this.#updateNat64Prefix(configuration).catch(() => {}), NAT64_DISCOVERY_DELAY_MS);
+  }
+
+  #areAllPeersSilent() {
+    const states = [...this.#peers.values()].map((connection) => connection?.iceConnectionState);
+    return states.length > 0 && !states.includes("connected") && !states.includes("completed");
+  }
+
+  /** @param {RTCConfiguration} configuration */
+  async #updateNat64Prefix(configuration) {
+    if (!this.#areAllPeersSilent() || performance.now() < this.#nextDiscoveryTime) return;
+    this.#nextDiscoveryTime = performance.now() + NAT64_DISCOVERY_INTERVAL_MS;
+    const connection = new RTCPeerConnection(configuration);
+    try {
+      const prefix = (await discoverPrefix(connection)) ?? this.#nat64Prefix;
+      if (prefix === this.#nat64Prefix || !this.#areAllPeersSilent()) return;
+      this.#nat64Prefix = prefix;
+      for (const id of this.#peers.keys()) this.#reportFailure(id); // The module opens them again.
+    } finally {
+      releaseConnection(connection);
+    }
   }
 
   /**
