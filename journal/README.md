@@ -64,6 +64,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [entitlements](entitlements.md): Admitting viewers to lower renditions, and raising them to fill the supply.
 - [short-outages](short-outages.md): Changes against short outages and false capacity estimates, which did not help on new schedules.
 - [switch-in-place](switch-in-place.md): A rendition switch keeps its fog nodes, so that revocations are cheap and a cut costs no picture.
+- [step-down](step-down.md): Holding keyframes, so that players switch down without a skip when a third of the fog nodes fail, and lending the reserve to raises.
 - [rendition-mix](rendition-mix.md): The first way of choosing a rendition for each join. *Replaced in part* by [entitlements](entitlements.md).
 - [rendition-switch](rendition-switch.md): Switching at a shared keyframe without receiving both renditions.
 - [link-estimator](link-estimator.md): One estimator for a viewer's downlink, which measures it at the join.
@@ -668,6 +669,7 @@ model testers and a code review made at that commit.
 - [page-says-ended-late](bugs/page-says-ended-late.md): The page said `ended` late, and then returned to `playing` for a second.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
 - [playlist-reload-redirected-to-cdn](bugs/playlist-reload-redirected-to-cdn.md): FFmpeg on `/stream.m3u8` stopped when its player had to wait for the next match.
+- [policed-nodes-cause-no-step-down](bugs/policed-nodes-cause-no-step-down.md): If an ISP polices a third of the fog nodes, a third of the viewers skip. **Open.**
 - [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
 - [released-edge-overflow-url-refused](bugs/released-edge-overflow-url-refused.md): After a match change, new packagers refused the overflow URLs of edges of 0.2.0.
 - [restarted-packager-lacks-audio-playlists](bugs/restarted-packager-lacks-audio-playlists.md): FFmpeg stopped at a packager's restart if the encoder now had fewer audio tracks.

@@ -76,7 +76,7 @@ first row and the feeds are derived from slot and stripe counts, so they are goo
 The third row is the largest that is not fixed by a promise. [revocable-reserve.patch](revocable-reserve.patch) gives it
 to raises, and relies on revocations in a large cut. It plays 92.1% before the cut and 91.0% in it, with no further
 skip in `match-day.toml`. At a quarter size it turns 100% without a skip into 97.3% in a cut of 10%, and into 67.9% when
-the highest rendition stops. The same reserve absorbs every other fault, so it stays.
+the highest rendition stops. The same reserve absorbs every other fault, so it stayed until players could [step down](step-down.md#raises).
 
 ## Viewers without fog nodes
 
