@@ -60,6 +60,10 @@ turned to the edges. An edge now withholds the delay sample if the update has wa
 | No sample from waiting input | 4.4 | 100% |
 | With the schedulers' input thread | 3.3 | 100% |
 
+At full size and length (seed 3), it carries 3,976 of 4,000 viewers, 99.4% of them without a skip, at 3.07 datagrams per viewer and second and 7.4 in the
+worst second. One skip breaks `no_second_edge_asked`: the request waited for a handshake. `match-day.toml` was not measured at full size, and an
+earlier step gave 2.49 at `--scale 0.35`, so the mean of 2 is missed, probably by more than the table shows.
+
 A loss of 35% of the fog nodes still overloads such servers. Most datagrams are then updates and hellos, which the budget does not count.
 
 ## Wrong guesses
@@ -89,7 +93,10 @@ None was kept. `low_delay`, or `repair_interval_ms = 0`, turns the budget off.
 
 ## What still fails, by rule
 
-These are seeds from [failing-schedules](reports/failing-schedules.md) that still failed with the budget.
+Of the 200 seeds from 34,000,000, 1 of 40 mild, none of 40 transient and 4 of 120 severe schedules fail. Two of them break `decodable_chunk_skipped`: 34000023
+within 2 s of a switch, and 34000002 at the first chunk of an epoch. Their causes are not confirmed.
+
+The table has seeds from [failing-schedules](reports/failing-schedules.md) that still failed with the budget.
 
 | Rule | Traced | Cause |
 |---|---|---|
