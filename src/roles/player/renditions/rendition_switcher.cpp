@@ -187,7 +187,10 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   losses_.record_supply(now, timeline_.get_fog().get_supply().live.count());
   rendition_.is_raise_recent = now - raise_time_ < settings_.playout_deadline;
   rendition_.is_short = !rendition_.is_starved && must_step_down(now, is_refused);
-  if (!has_lower_rendition_ && is_refused && !planner.is_complete())
+  // Only a lowered player has left room on its nodes. Other nodes' slots may be free because they
+  // are late.
+  if (!has_lower_rendition_ && rendition_.current_rate < rendition_.admitted_rate && is_refused &&
+      !planner.is_complete())
     timeline_.get_fog().enable_secondary_stripes(now);
   rendition_.ceiling = config_.max_rate;
   rendition_.is_stable = timeline_.get_assembler().has_released();
