@@ -104,17 +104,15 @@ overloaded, silent or starting, the limit of 2 minutes remains.
 
 ## Result
 
-`match-day-modified.toml` replaces 40 of the 4,000 players. These runs **precede the last two changes**: they had the allowance
-of 1.9 streams, and counted only connected viewers for a ban.
+`match-day-modified.toml` replaces 40 of the 4,000 players.
 
-| Seed | Honest viewers carried, without and with | Mean bitrate, kbps | Honest nodes banned | Honest nodes demoted |
+| Seed | Honest viewers carried, without and with | Mean bitrate, kbps | Nodes banned | Demotions at the end, without and with |
 |---|---|---|---|---|
-| 1 | 99.93%, 99.95% | 3,468, 3,479 | 1 | 37 |
-| 2 | 99.90%, 99.90% | 3,399, 3,407 | 1 | 21 |
+| 301 | 99.83%, 99.87% | 3,418, 3,384 (-1.0%) | 0 | 84, 141 |
+| 302 | 99.90%, 99.87% | 3,423, 3,414 (-0.3%) | 0 | 79, 127 |
 
-The checker reported only the ends of modified players' sessions. The colluders join in the first 13 s, so they were probably over 2% of a
-small scheduler's viewers. The threshold of a ban now uses the pool's capacity if that is larger. With both changes, the first
-40 s of the same seeds ban no node. The whole scenario has not been repeated, and the larger allowance will cost more bitrate: no lease reaches it at four sites within 130 s.
+Each scheduler counts its own demotions, also of borrowed nodes. The checker reports stopped and revoked direct stripes, and the examples that we read were of modified players.
+Two earlier runs each banned one honest node, because a ban counted only the connected viewers, of which early colluders were over 2%. Its threshold now uses the pool's capacity if that is larger.
 
 With 50 modified players *added* to the audience, seed 1 banned no node, and the bitrate fell by 1.3%.
 
