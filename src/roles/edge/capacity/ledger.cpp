@@ -111,7 +111,8 @@ void Ledger::add_usage(const Usage& usage, int sign) {
   if (lease_count == 0) return;
   lease_counts_by_class_.at(static_cast<std::size_t>(usage.join_class)) += sign;
   const std::int64_t index = usage.renewal_time.time_since_epoch() / renewal_resolution;
-  if ((lease_counts_by_renewal_[index] += sign) == 0) lease_counts_by_renewal_.erase(index);
+  lease_counts_by_renewal_[index] += sign;
+  if (lease_counts_by_renewal_[index] == 0) lease_counts_by_renewal_.erase(index);
 }
 
 int Ledger::count_silent_leases(TimePoint time) const {
