@@ -685,6 +685,7 @@ model testers and a code review made at that commit.
 - [cancelled-break-stays-listed](bugs/cancelled-break-stays-listed.md): HLS kept announcing a cancelled or moved SCTE-35 break.
 - [paused-page-promises-a-start](bugs/paused-page-promises-a-start.md): A paused page promised to start by itself, and menus changed nothing during a replay.
 - [library-drops-partial-packets](bugs/library-drops-partial-packets.md): The `player` benchmark failed, because the library dropped the end of a chunk that was no whole packet.
+- [switch-precedes-unreceived-end](bugs/switch-precedes-unreceived-end.md): After an outage of the origin's link, a switch from a stopped rendition could play a moment twice.
 - [time-signal-ends-break-early](bugs/time-signal-ends-break-early.md): A `time_signal` with several segmentation descriptors ended a break after its first advertisement.
 - [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
 - [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser could not decode also excluded the higher ones.

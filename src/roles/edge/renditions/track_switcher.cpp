@@ -147,6 +147,7 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
   // A listed track that is not live has chunks that a restarted edge has yet to receive.
   const bool has_gap = !position && track.is_stopped;
   if (has_gap) {
+    min_origin_time = std::max(min_origin_time, get_missing_end_time(now, track));
     position = track.switch_points.find_successor(target.switch_points, min_origin_time,
                                                   successor_skew_ratio * max_skew);
   }
@@ -156,6 +157,15 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
   send_offer(
       now, peer, target,
       {track.id, position->end_sequence, has_gap, {.start_sequence = position->start_sequence}});
+}
+
+TimePoint TrackSwitcher::get_missing_end_time(TimePoint now, const EdgeTrack& track) {
+  const std::optional<SequenceNumber> end_sequence = find_stopped_end(*context_.index, track.id);
+  if (!end_sequence || *end_sequence <= track.store.get_latest_header().sequence.get_next())
+    return infinite_past;
+  MissingEnd& end = missing_ends_[track.id];
+  if (end.sequence != *end_sequence) end = {*end_sequence, now};
+  return end.notice_time;
 }
 
 void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,

@@ -73,6 +73,14 @@ class TrackSwitcher {
     const EdgeTrack* target = nullptr;
     TrackSwitch message;
   };
+  // The end of a stopped track, which the index names and the edge has not received.
+  struct MissingEnd {
+    SequenceNumber sequence;
+    TimePoint notice_time;
+  };
+  // An upper bound of the origin time of the last chunk of the stopped `track` if the edge lacks
+  // that chunk, and otherwise infinite_past.
+  [[nodiscard]] TimePoint get_missing_end_time(TimePoint now, const EdgeTrack& track);
   // Does nothing unless the target has a recent keyframe.
   void send_pending_offer(TimePoint now, PeerIndex peer, const PendingOffer& offer);
   [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target,
@@ -87,6 +95,7 @@ class TrackSwitcher {
   PlayerSessions& sessions_;
   std::map<PeerIndex, PendingSwitch> pending_switches_;
   std::map<PeerIndex, PendingOffer> pending_offers_;
+  std::map<TrackId, MissingEnd> missing_ends_;
   ByteRate spare_rate_;
   TimePoint switching_end_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;
