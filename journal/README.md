@@ -669,6 +669,7 @@ model testers and a code review made at that commit.
 - [page-says-ended-late](bugs/page-says-ended-late.md): The page said `ended` late, and then returned to `playing` for a second.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
 - [playlist-reload-redirected-to-cdn](bugs/playlist-reload-redirected-to-cdn.md): FFmpeg on `/stream.m3u8` stopped when its player had to wait for the next match.
+- [backlog-after-a-freeze-outlasts-7-s](bugs/backlog-after-a-freeze-outlasts-7-s.md): After a full edge's freeze, viewers skip for up to 8 s. **Open.**
 - [policed-nodes-cause-no-step-down](bugs/policed-nodes-cause-no-step-down.md): If an ISP polices a third of the fog nodes, a third of the viewers skip. **Open.**
 - [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
 - [released-edge-overflow-url-refused](bugs/released-edge-overflow-url-refused.md): After a match change, new packagers refused the overflow URLs of edges of 0.2.0.

@@ -1,5 +1,6 @@
 // A full system that cannot serve everyone. Each fog node has 19 slots.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/fog/fog_node.h"
 #include "small_cluster.h"
@@ -198,16 +199,27 @@ TEST(ShortfallTest, AllFindTheLastEdgeThatHasTheStream) {
   EXPECT_EQ(count_playing(cluster, players), 8);
 }
 
-TEST(ShortfallTest, NoSessionEndsWhileTheEdgeIsFrozen) {
-  SmallCluster cluster{{}, 26, 40};
-  const Players players = add_players(cluster, 45);
-  cluster.kill_fog_nodes(2);  // The reserve is in use from now on.
-  cluster.run_for(2s);
-  cluster.get_edges()[0]->is_frozen = true;
-  cluster.run_for(8s);
-  cluster.get_edges()[0]->is_frozen = false;
-  cluster.run_for(7s);
-  EXPECT_EQ(count_playing(cluster, players), std::ranges::count_if(players, is_admitted));
+// No session may end. journal/bugs/backlog-after-a-freeze-outlasts-7-s.md describes the late skips.
+TEST(ShortfallTest, OpenBugNobodySkips7SecondsAfterTheEdgeWasFrozen) {
+  std::ptrdiff_t skipping_count = 0;
+  for (const Duration freeze_duration : {8000ms, 8200ms, 8400ms, 8600ms}) {
+    SmallCluster cluster{{}, 26, 40};
+    const Players players = add_players(cluster, 45);
+    cluster.kill_fog_nodes(2);  // The reserve is in use from now on.
+    cluster.run_for(2s);
+    cluster.get_edges()[0]->is_frozen = true;
+    cluster.run_for(freeze_duration);
+    cluster.get_edges()[0]->is_frozen = false;
+    cluster.run_for(7s);
+    const auto admitted_count = std::ranges::count_if(players, is_admitted);
+    skipping_count += admitted_count - count_playing(cluster, players);
+    EXPECT_EQ(std::ranges::count_if(
+                  players, [](const TestNode* player) { return player->played_count > 0; }),
+              admitted_count);
+    EXPECT_EQ(count_playing(cluster, players), admitted_count);
+  }
+  EXPECT_LE(skipping_count, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
 }
 
 TEST(ShortfallTest, StarvedPlayersReleaseTheirFogStripesToCompleteOthers) {
