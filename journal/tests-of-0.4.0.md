@@ -190,3 +190,82 @@ restart of an origin seemed to stop the stream.
 
 Firefox, HTTPS CDNs, signed overflow URLs in a page, cut links, load, push ingest with a ladder or HLS parts under faults, full disks,
 and forged receipts under faults.
+
+# Fourth pass: threads, local admission, loans, the step down, updates and rehearsals
+
+The programs were from several commits between `50b4a2ed` and `9e33f649`, in private network namespaces on a busy machine.
+
+## Finds of the fourth pass
+
+| | Trigger | Result | Without the trigger | State |
+|---|---|---|---|---|
+| 22 | 7 of 20 fog nodes fail, and the edges can just replace them | 7 to 16 of 44 viewers step down for a few seconds. The checker permits it, because edges refused them. The hold raises the median delay from 470 to 780 ms | With `low_delay`, and at `461ddedd`, nobody switches or skips | Open: `test_hold_causes_few_further_switches_if_it_saves_no_skip` |
+| 23 | A drain of a full cluster | One or two viewers stepped down in 7 of 24 drains, and one skipped two chunks | 0 of 8 with `low_delay`, and at `461ddedd` | 0 of 16 since `bd8479dd` |
+| 24 | The highest rendition of a full cluster returns after 75 s | At `9e33f649`, one of 37 viewers stayed lowered for 50 s, while three new ones were admitted to that rendition | Three repeats passed, as did three runs of earlier commits and two of `461ddedd` | Open, seen once on busy cores, not traced |
+| 25 | `fogrelay play` gets SIGTERM while it holds a keyframe | `sessions` counts 3 or 4 plays that the output and the events lack, for half of the players of a full cluster. The player releases the held interval at once, and the output ends at its first frame | Exact with `low_delay`, and before the hold | Open |
+| 26 | A lone edge without fog nodes loses 35% of its link, and four viewers lose 30% of their packets | One admission breaks `admitted_during_overload`, on one seed of six. It was three at `461ddedd` | No violation with three edges | Open: `lone-edge-slow-link` |
+| 27 | `fogrelay update start` gets a truncated program | It signs and offers it | | Fixed, and checked with all five architectures. It still accepts any other ELF program, from which nodes roll back |
+
+## What held in the fourth pass
+
+The cluster had three renditions, four sites, 44 to 60 players with churn, and 20 or 26 fog nodes whose slots were all taken. All nodes
+belonged to two sites, so the other two schedulers had only borrowed ones. A checker compared every frame with the encoder's.
+
+- **Faults.** About 75 faults killed, paused, restarted or isolated edges, lenders, borrowers, origins, whole sites and 35% of the fog nodes.
+  Others were a partition between lenders and borrowers, 15% loss, edges on half their CPU time, a drain, a key rotation, revoked nodes, and
+  `end-match` 0.7 and 2 s after a power cut. Some runs had three sending threads per edge, three origins, or three schedulers in one site.
+  Of about 380,000 played chunks, none was wrong, reordered, doubled, or missed without a log entry. Players skipped while they or all edges were paused, isolated or lossy.
+  In one further case, 48 viewers skipped when fog nodes were isolated. Eight scripts had just started on the same cores, and all edges lowered their capacity to an eighth
+  for a second. Three repeats without that load had no skip.
+- **Caps.** No edge exceeded 98.1% of its cap in a second, and no fog node 98.8%, by the kernel's counters at four samples a second.
+- **Credit.** `fleet export` had 99.7 to 100% of the fog bytes that the kernel counted, also with killed lenders. The skips in `sessions` equalled the players' events.
+  A run that also emptied an edge's and a scheduler's disk had 95% of the fog bytes and 78% of the edges', which we did not trace further.
+- **Liveness.** No player that joined over 5 s after a power cut sent a datagram to a dead node, borrowed or not. Revoked nodes had no subscriber after 15 s.
+- **Earlier bugs.** The 42 reproduction scripts for delivery, admission, accounts, restarts and renditions pass, apart from find 24. Eight had to be repeated after the machine's disk was full. Those for overload need ten cores, and did not run.
+- **`fogrelay rehearse`** gave a clear error for 20 kinds of bad options and 3 of bad records. It exited with 1 for paused edges, a paused origin, a stopped
+  cluster and SIGTERM. Its counts equalled the edges', except that two rehearsals at once each see the edges' sum.
+- **Updates** installed and confirmed a program, also with a slash after `update_url`. Nodes kept serving with a missing manifest, a full disk and a `noexec`
+  mount. Five kinds of bad configuration were refused with their cause.
+
+## `admitted_during_overload`, with planted faults
+
+One build had both the rule of `461ddedd` and the new one, and four faults that could be switched on: an edge ignores its own overload, ignores the
+cluster's shortage, serves later joiners while overloaded, or gives joins an unlimited budget. It ran about 180 simulations.
+
+| Runs | Old rule | New rule |
+|---|---|---|
+| All four faults, 48 random schedules | 115 admissions in 16 runs | 100 admissions in the same 16 runs |
+| All four faults, a full cluster: alone, with a slow edge, with a power cut | 5, 14, 22 | The same admissions |
+| The same cut with a ladder | 6 | Those and 3 more |
+| All edges slow; the first three faults | 3 | The same admissions |
+| One slow or busy edge beside others with room, and hopeless or lossy lines; four scenarios | 2 to 18 | 0 to 3 |
+
+**Verdict: it protects admitted viewers as strictly, in every run that we made.** It reports fewer admissions, but only where other edges had room.
+In the last row, the admitted viewers on good lines played every chunk on time, with and without the faults. No run in which the faults harmed
+such viewers was reported by the old rule alone.
+
+- Neither rule sees an overbooking whose admissions precede the overload. With only the unlimited budget, up to 3.8% more chunks were skipped, and only `timeliness` broke.
+- By reading: an edge does not serve the players of the fog nodes that it feeds. If it delays its feeds, the rule applies only once those players skip at a saturated edge.
+- **The tests had become weaker.** With the first three faults, the old rule failed two scenarios of `test_overload.py`, and the new one none.
+  `all-edges-slow` now fails then, on two of its six seeds. No scenario failed for only the stripes to later joiners; unit tests cover that.
+
+## The changed tests since `461ddedd`
+
+| Test | Verdict |
+|---|---|
+| `test_a_server_with_too_few_cores_drops_its_input` | Weaker for a saturated server, and stricter for an idle one. The edge has 4.5 s again. The scheduler's 4 s is justified: it sheds handshakes, and measures 4.1 s |
+| `SiteLocatorTest` for 300 sites | As strict for random distances. A neighbor on the grid is 2 ms away under 10 ms of jitter. The limit on probes was lost, and is now 150 instead of 600 |
+| `InputFilterTest` | Weaker without need: the replies' order held in 1,600 runs, and is checked again |
+| The loaders' stalls | Any stall was only an expected failure. A sum of 2 s now fails |
+| `RepeatedRestartOffsetTest` | Justified: it checks the headroom instead of its proxy. The earlier limit of 2 further viewers would now fail with 3 |
+| The two tests of a lease's streams | Stricter on average, from 3 streams to 2. Weaker at the peak, which nothing limits now, and the unit test starts to measure after 80 s instead of 40 s, because the burst tripled |
+| `PlayerWhoseRepairsNeverArriveBacksOff` | Replaced by a narrower case: only edges that answer late |
+| `RepeatsTheLeaveMessagesThatWereLostWhileUdpWasBlocked` | As strict: a lower share of played chunks, but no skip |
+| `CountryTest`, `OverloadDetectorTest`, `LenderDirectoryTest`, `LedgerTest` | They follow the new designs. A silent pool lends nothing now, and a refused player costs joins one stream instead of stopping them |
+| The recorders: secondary stripes, repairs inside updates, priority packets | As strict, by reading. `has_subscribed` accepts every secondary index of a ticket, requested or not |
+| `NoSessionEndsWhileTheEdgeIsFrozen` | Weaker by 2 s of recovery, and recorded as an open bug. It now covers four durations, limits the viewers that still skip to four, and then allows none |
+| The rates of two viewers on one line | A mean over 20 s replaces one instant, with the same limit |
+
+## Not reached in the fourth pass
+
+Browsers, CMAF and 160 tracks under faults, links with a delay, a server at its real CPU limit, updates on router builds, and the gateway mode.

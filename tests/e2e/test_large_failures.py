@@ -1,6 +1,7 @@
 """Failures of a third of a full system's supply, in the simulator. See journal/step-down.md."""
 
 import pytest
+from open_bugs import OpenBugError
 from test_bench import run_bench
 
 SCENARIO = """name = "large-failure"
@@ -59,3 +60,27 @@ def test_low_delay_setting_lowers_the_delay_and_gives_up_the_protection(tmp_path
     report = run_failure(tmp_path, "throttled", "--set", "low_delay=true")
     assert report["timeline"][12]["p99_ms"] < 600
     assert report["skip_free_fraction"] < 0.98
+
+
+SMALL_SCENARIO = """name = "small-power-cut"
+duration_s = 32
+stream = { bitrate_kbps = 1000, lower_renditions_kbps = [600, 300] }
+edges = { site_count = 4, total_mbps = 24 }
+fog = [{ count = 20, uplink_mbps = [2, 2] }]
+players = [{ count = 44, join_start_s = 1, join_duration_s = 7 }]
+events = [{ at_s = 22, kind = "kill", role = "fog", fraction = 0.35 }]
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/tests-of-0.4.0.md")
+def test_hold_causes_few_further_switches_if_it_saves_no_skip(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(SMALL_SCENARIO)
+    report, low_delay_report = (
+        run_bench(tmp_path, path, "--mode", "sim", "--set", f"low_delay={value}")[1]
+        for value in ("false", "true")
+    )
+    assert low_delay_report["on_time_fraction"] > 0.998
+    switch_counts = report["rendition_switches"], low_delay_report["rendition_switches"]
+    if switch_counts[0] > 1.5 * switch_counts[1]:
+        raise OpenBugError(f"the switch counts are {switch_counts}")
