@@ -670,6 +670,7 @@ model testers and a code review made at that commit.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
 - [playlist-reload-redirected-to-cdn](bugs/playlist-reload-redirected-to-cdn.md): FFmpeg on `/stream.m3u8` stopped when its player had to wait for the next match.
 - [backlog-after-a-freeze-outlasts-7-s](bugs/backlog-after-a-freeze-outlasts-7-s.md): After a full edge's freeze, viewers skip for up to 8 s. **Open.**
+- [jittery-join-skips-on-a-full-edge](bugs/jittery-join-skips-on-a-full-edge.md): A viewer with much jitter can skip in its first seconds. **Open.**
 - [policed-nodes-cause-no-step-down](bugs/policed-nodes-cause-no-step-down.md): If an ISP polices a third of the fog nodes, a third of the viewers skip. **Open.**
 - [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
 - [released-edge-overflow-url-refused](bugs/released-edge-overflow-url-refused.md): After a match change, new packagers refused the overflow URLs of edges of 0.2.0.

@@ -96,3 +96,15 @@ Of 300 with controls from seed 100,010,000, 22 break a rule: none of 60 mild one
 Ten have an unlogged skip, one a false skip, two an admission while joins are frozen, and none a failed assertion. Of the other nine, three have an
 unanswered join, three a p99 delay over 3 s, two a decodable chunk that was skipped, and one a player that stays stopped. The 10,000 were
 not run, since these already miss the target of none.
+
+## After the servers' redesign and the step down
+
+| Change | Schedules |
+|---|---|
+| Passed, and now fail; moved to `known-bugs/` | 10097 and 10371 log one skip too late. In 10097 the player is 1.6 s behind and exits, which resembles 1295; 10371 is not traced. 100000247 has the known end of a match. 12000078 has a stopped direct stripe, not traced. 9609694 restores too slowly |
+| Failed, and now pass, but other seeds of them fail | 1295 (1 of 10), 12001338 (7), `random-narrow-line` (7). One such seed of each is saved |
+| Failed, and now pass on ten further seeds too, without a fix that aims at them | 100002111, 10083, 12000718, 9603222 |
+| Pass since the fixes above; other seeds still fail | Two of the three schedules with a CPU limit |
+| Failed, and was fixed | 14000286 played a moment twice |
+
+An expected failure hid a regression from 70 to 3,900 skips, because it names only the rule. We noticed it because the schedule also broke a further rule.

@@ -44,3 +44,5 @@ and [simultaneous handshakes](fog-handshakes-congest-narrow-lines.md) are fixed.
 `join_overtook_lowered_player` twice, and no other rule. It had 181 violations, and its skips fell from 9,313 to 7,176.
 
 **Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail. Only 3 of 8 seeds still show the bug, so it tries up to 12.
+
+**In 0.4.0** none of the 12 seeds breaks a rule since the request budget and the step down, so the test is an ordinary one. No change aimed at this cause.

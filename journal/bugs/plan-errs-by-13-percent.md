@@ -13,3 +13,6 @@ No single figure can be accurate for that supply. With the seeds 1, 2, 3, 4 and 
 and `plan` says 193 or 194. The best constant would still be 17% off. The variation is in the admission of such small edges, and we have not traced it.
 
 `test_plan_is_within_5_percent_of_bench_for_edges_of_six_streams` is expected to fail.
+
+With symmetric viewers, who reach half of the nodes, `plan` is 3.2 to 4.0% high on the seeds 7 to 10. Before the redesign of admission, the seeds 7 and 8 had 2.9 and 3.4%, so
+the test's 3% held by one viewer. We guessed that the model lacks the ledger's reserve for concentrated load; adding it changed no figure, and was reverted.

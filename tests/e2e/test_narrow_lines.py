@@ -42,19 +42,15 @@ loss_burst = 3
 RESTORATION_RULES = {"join_overtook_lowered_player", "rendition_not_restored", "below_entitlement"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OpenBugError, reason="control-traffic-lowers-narrow-lines.md"
-)
 def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     path = tmp_path / "narrow-lines.toml"
     path.write_text(SCENARIO)
-    for seed in range(1, 13):  # About a third of the seeds break a rule.
+    for seed in range(1, 13):
         options = ["--mode", "sim", "--bitrate-scale", 0.1, "--seed", seed]
         _, report = run_bench(tmp_path, path, *options)
         assert report["players"]["admitted"] >= 80, seed
         details = report["violation_details"] + report["liveness"]["violation_details"]
-        if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
-            raise OpenBugError(broken_rules)
+        assert not RESTORATION_RULES & {detail["rule"] for detail in details}, seed
 
 
 @pytest.mark.parametrize("seed", [1, 2])
