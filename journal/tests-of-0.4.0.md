@@ -269,3 +269,19 @@ such viewers was reported by the old rule alone.
 ## Not reached in the fourth pass
 
 Browsers, CMAF and 160 tracks under faults, links with a delay, a server at its real CPU limit, updates on router builds, and the gateway mode.
+
+# Review of the last changes of tests
+
+A model that wrote none of these changes read them at `688ac30c`, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `test_plan_of_a_scenario_is_within_3_percent_of_bench` | As strict for two cases, in which `OpenBugError` is an ordinary failure. Weaker for `half_of_the_fog_unreachable`, which now fails only beyond 4%. Justified: seed 8 missed 3% before the redesign too. The error did grow, from 2.9 to 3.4% to 3.2 to 4.0%. The mark is not strict, so a fix will go unnoticed |
+| `open_bug_rule` of `lone-edge-jitter` | Weaker: it excuses `window_p99_over_3_s` on all eight seeds, though only seed 4 breaks it. Every other rule and the three floors still apply, and those bound the skips. Justified as an open bug. But 3 of 48 seeds against 2 cannot exclude a regression, and seed 4 passes without the request budget |
+| `test_control_traffic_keeps_no_viewer_below_its_entitlement` | Stricter: all 12 seeds must keep the three rules |
+| Nine schedules moved to `scenarios/random/` | Stricter. Three of their bugs keep an expected failure with another seed, and the CPU limit keeps its third schedule |
+| Five schedules moved to `scenarios/known-bugs/` | Weaker: each passed, and may now break its named rules any number of times. That is an accurate record, but nothing shows that they are no regressions. 10371 is not traced, and `transient-9609694` was the passing test of slow restoration |
+| The rules of four known schedules | Weaker for 9700343 and 9700537, which may each break one further rule of repair requests. Stricter for 14000941. 15001817 names another rule of restoration |
+| The limits of `97eba3cd`: a saturated edge's 4.5 s, 150 probes, the replies' order, 2 s of stalls | All stricter. The sum of stalls has no allowance for a stalled host, so it can fail on a busy machine |
+| `test_hold_causes_few_further_switches_if_it_saves_no_skip` | New, and a strict expected failure. It limits only the default run's switches, and not its skips |
+| `PlayerSupply` counts secondary stripes | Weaker, and justified: the player does have those sources, so a withdrawal or shortage ends earlier. It counts the lesser of the requested and the granted number, by distinct index, on one track, and only from a live, reachable session. A raised `secondary_limit` counts only from the next check, which errs towards a violation. A node that grants secondary stripes but sends only its primary one passes as supply, and then only the rules for skips apply. No unit test of the checker has secondary stripes |
