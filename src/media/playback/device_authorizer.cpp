@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/url/decode_view.hpp>
+#include <boost/url/pct_string_view.hpp>
 
 #include "base/key_text.h"
 #include "base/random.h"
@@ -43,7 +45,8 @@ std::string remove_token_parameter(std::string_view target) {
   for (std::string_view query = target.substr(result.size()); !query.empty();) {
     const std::string_view parameter = query.substr(0, query.find('&', 1)).substr(1);
     query.remove_prefix(parameter.size() + 1);
-    if (parameter.substr(0, parameter.find('=')) == token_parameter) continue;
+    const auto name = boost::urls::make_pct_string_view(parameter.substr(0, parameter.find('=')));
+    if (name && **name == boost::core::string_view{token_parameter}) continue;
     result += std::exchange(separator, '&');
     result += parameter;
   }
