@@ -51,6 +51,13 @@ One of these 16 runs had a stall: 412 ms in Firefox with Shaka Player and HLS, d
 none, so its cause is unknown. The players logged 0 to 9 skips in a run, which the CDN replaced. Before the buffer counted, 8 runs with a target of
 1.5 s and no fault had a p99 of 1.41 to 1.68 s.
 
+## A test that measured Shaka Player
+
+`test_operators_limit_lowers_the_rendition_in_an_outage` waited for the highest rendition after `destroy()`, and failed with Shaka Player in about half of
+the runs. We suspected that the loader left its limit behind. It never did: adaptation was on and `maxBandwidth` was infinite in every run. Shaka Player
+measures parts that arrive at the live rate, so its own estimate can stay near the rate that it plays. The test now asserts the restored
+configuration for Shaka Player, which is all that the loader controls, and still waits for the switch with hls.js.
+
 ## Not done
 
 A segment ends 40 to 100 ms before the module knows of a switch, so a DASH player has already requested the next one of the old rendition. Shaka
