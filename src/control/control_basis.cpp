@@ -38,7 +38,7 @@ Value find_bounded_maximum(const std::vector<ControlBasis>& reports, Value Contr
 }  // namespace
 
 std::uint64_t find_highest_version(const ControlState& state) {
-  std::uint64_t highest = std::max(state.forgotten_version, state.site_list_time);
+  std::uint64_t highest = std::max(state.tombstone_watermark, state.site_list_time);
   for (const auto& [key, version] : state.versions) highest = std::max(highest, version);
   return highest;
 }

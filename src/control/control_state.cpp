@@ -80,9 +80,9 @@ bool is_id_key(std::string_view key) {
          key.starts_with("excluded_sites/");
 }
 
-// True if `state` has seen the undo of that version of `key`, and has forgotten it.
-bool has_forgotten(const ControlState& state, const std::string& key, std::uint64_t version) {
-  return version > 0 && version <= state.forgotten_version && is_id_key(key) &&
+// True if `state` has seen the undo of `version` of `key`, and has pruned its tombstone.
+bool is_tombstone_pruned(const ControlState& state, const std::string& key, std::uint64_t version) {
+  return version > 0 && version <= state.tombstone_watermark && is_id_key(key) &&
          !state.versions.contains(key);
 }
 
@@ -143,12 +143,12 @@ bool raise_versions(ControlState& state, const ControlState& other) {
     value = std::max(value, other_value);
   };
   for (const auto& [key, version] : other.versions) {
-    if (!has_forgotten(state, key, version)) raise_value(state.versions[key], version);
+    if (!is_tombstone_pruned(state, key, version)) raise_value(state.versions[key], version);
   }
   for (const auto& [name, serial] : other.controls.match_serials) {
     raise_value(state.controls.match_serials[name], serial);
   }
-  raise_value(state.forgotten_version, other.forgotten_version);
+  raise_value(state.tombstone_watermark, other.tombstone_watermark);
   return has_changed;
 }
 
@@ -212,7 +212,7 @@ void forget_oldest_undone_ids(ControlState& state) {
   for (const auto& [version, key] : undone_keys) {
     if (state.versions.size() <= max_version_count) break;
     state.versions.erase(key);
-    state.forgotten_version = std::max(state.forgotten_version, version);
+    state.tombstone_watermark = std::max(state.tombstone_watermark, version);
   }
 }
 
@@ -228,8 +228,8 @@ ControlState merge_states(ControlState state, const ControlState& other) {
   const auto is_newer = [&](const std::string& key) {
     const std::uint64_t version = get_version(state.versions, key);
     const std::uint64_t other_version = get_version(other.versions, key);
-    return other_version > version ? !has_forgotten(state, key, other_version)
-                                   : has_forgotten(other, key, version);
+    return other_version > version ? !is_tombstone_pruned(state, key, other_version)
+                                   : is_tombstone_pruned(other, key, version);
   };
   if (has_newer_site_list(other, state)) {
     state.controls.site_list = other.controls.site_list;
@@ -259,9 +259,10 @@ ControlState merge_states(ControlState state, const ControlState& other) {
       state.versions[key] = version;
     }
   }
-  std::erase_if(state.versions,
-                [&](const auto& entry) { return has_forgotten(other, entry.first, entry.second); });
-  state.forgotten_version = std::max(state.forgotten_version, other.forgotten_version);
+  std::erase_if(state.versions, [&](const auto& entry) {
+    return is_tombstone_pruned(other, entry.first, entry.second);
+  });
+  state.tombstone_watermark = std::max(state.tombstone_watermark, other.tombstone_watermark);
   return state;
 }
 
@@ -282,7 +283,8 @@ std::uint32_t hash_shared_controls(Controls controls) {
 void to_json(nlohmann::json& json, const ControlState& state) {
   json = state.controls;
   json["versions"] = state.versions;
-  if (state.forgotten_version > 0) json["forgotten_version"] = state.forgotten_version;
+  // Stored files of released versions use this key.
+  if (state.tombstone_watermark > 0) json["forgotten_version"] = state.tombstone_watermark;
   if (state.site_list_time > 0) json["site_list_time"] = state.site_list_time;
 }
 

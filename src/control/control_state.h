@@ -16,7 +16,7 @@ struct ControlState {
   // control without one, such as a drain, concerns only this server.
   std::map<std::string, std::uint64_t> versions;
   // An id that `versions` lacks counts as undone at this version.
-  std::uint64_t forgotten_version = 0;
+  std::uint64_t tombstone_watermark = 0;
   // Orders the signatures of one version of the site list, which a rotation makes differ.
   std::uint64_t site_list_time = 0;
   bool operator==(const ControlState&) const = default;

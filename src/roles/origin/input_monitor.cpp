@@ -36,7 +36,7 @@ void InputMonitor::add_input(TimePoint now, const InputData& input) {
   if (input.is_random_access)
     previous_segment_window_count_ = std::exchange(segment_window_count_, 0);
   damage_mask_ |= input.is_damaged ? 1 : 0;
-  figures_.byte_count += static_cast<double>(input.bytes.size());
+  metrics_.byte_count += static_cast<double>(input.bytes.size());
   if (now < window_start_time_) return;
   window_size_ += input.bytes.size();
   meter_.add_input(now, input.bytes.size());
@@ -48,12 +48,12 @@ void InputMonitor::restart_comparison() {
 }
 
 void InputMonitor::update_rates(TimePoint now) {
-  figures_.has_video = now - video_time_ < video_timeout + segment_duration_ ? 1 : 0;
+  metrics_.has_video = now - video_time_ < video_timeout + segment_duration_ ? 1 : 0;
   if (now - window_start_time_ < window_duration) return;
   window_rates_.push_back(static_cast<double>(window_size_) / to_seconds(now - window_start_time_));
   if (window_rates_.size() > mean_window_count) window_rates_.pop_front();
   ++segment_window_count_;
-  figures_.rate = get_recent_rate(now);
+  metrics_.rate = get_recent_rate(now);
   window_start_time_ = now;
   window_size_ = 0;
   damage_mask_ <<= 1;
@@ -80,16 +80,16 @@ Duration InputMonitor::get_jitter_allowance() const {
 void InputMonitor::measure_contract(TimePoint now) {
   const StreamContract& contract = track_.contract;
   meter_.remove_expired_samples(now);
-  figures_.required_buffer_size =
+  metrics_.required_buffer_size =
       meter_.get_required_buffer_size(contract.mean_rate.get_bytes_per_second());
-  figures_.required_rate = meter_.get_required_rate(
+  metrics_.required_rate = meter_.get_required_rate(
       static_cast<double>(contract.buffer_size.value_or(0)),
       contract.buffer_size ? get_jitter_allowance()
                            : get_stream_backlog_limit(config_.cluster->settings));
 }
 
 std::optional<std::string> InputMonitor::describe_excess() const {
-  const InputFigures figures = get_figures();
+  const InputMetrics metrics = get_input_metrics();
   const auto describe_rate = [](double rate, std::string_view name, double declared_rate) {
     return fmt::format(
         "the input rate of {:.0f} kbit/s exceeds the declared {} rate of {:.0f} kbit/s",
@@ -98,31 +98,31 @@ std::optional<std::string> InputMonitor::describe_excess() const {
   // A declared buffer bounds a keyframe, which can alone exceed the tolerance of one window.
   const double burst_size =
       is_cmaf()
-          ? (figures.declared_mean_rate * to_seconds(record_burst_duration)) + max_record_body_size
+          ? (metrics.declared_mean_rate * to_seconds(record_burst_duration)) + max_record_body_size
           : 0;
   const double max_window_rate =
-      figures.declared_peak_rate * peak_tolerance + figures.declared_buffer_size + burst_size;
-  if (figures.declared_peak_rate > 0 && window_rates_.back() > max_window_rate) {
-    return describe_rate(window_rates_.back(), "peak", figures.declared_peak_rate);
+      metrics.declared_peak_rate * peak_tolerance + metrics.declared_buffer_size + burst_size;
+  if (metrics.declared_peak_rate > 0 && window_rates_.back() > max_window_rate) {
+    return describe_rate(window_rates_.back(), "peak", metrics.declared_peak_rate);
   }
   const double mean_rate =
       std::accumulate(window_rates_.begin(), window_rates_.end(), 0.0) / mean_window_count;
   if (std::cmp_greater_equal(compared_window_count_, mean_window_count) &&
-      mean_rate > figures.declared_mean_rate * mean_tolerance +
-                      figures.declared_buffer_size / mean_window_count) {
-    return describe_rate(mean_rate, "mean", figures.declared_mean_rate);
+      mean_rate > metrics.declared_mean_rate * mean_tolerance +
+                      metrics.declared_buffer_size / mean_window_count) {
+    return describe_rate(mean_rate, "mean", metrics.declared_mean_rate);
   }
-  const double max_buffer_size = figures.declared_buffer_size +
-                                 figures.declared_mean_rate * to_seconds(get_jitter_allowance());
-  if (!track_.contract.buffer_size || figures.required_buffer_size <= max_buffer_size) {
+  const double max_buffer_size = metrics.declared_buffer_size +
+                                 metrics.declared_mean_rate * to_seconds(get_jitter_allowance());
+  if (!track_.contract.buffer_size || metrics.required_buffer_size <= max_buffer_size) {
     return std::nullopt;
   }
   return fmt::format(
       "the input exceeds the declared buffer of {:.0f} kbit at {:.0f} kbit/s: it needs a buffer of "
       "{:.0f} kbit, or a rate of {:.0f} kbit/s",
-      figures.declared_buffer_size / bytes_per_kilobit,
-      figures.declared_mean_rate / bytes_per_kilobit,
-      figures.required_buffer_size / bytes_per_kilobit, figures.required_rate / bytes_per_kilobit);
+      metrics.declared_buffer_size / bytes_per_kilobit,
+      metrics.declared_mean_rate / bytes_per_kilobit,
+      metrics.required_buffer_size / bytes_per_kilobit, metrics.required_rate / bytes_per_kilobit);
 }
 
 void InputMonitor::update_alarm(TimePoint now) {
@@ -146,14 +146,14 @@ bool InputMonitor::has_input(TimePoint now) const {
          now - video_time_ < video_timeout + segment_duration_;
 }
 
-InputFigures InputMonitor::get_figures() const {
+InputMetrics InputMonitor::get_input_metrics() const {
   const StreamContract& contract = track_.contract;
-  InputFigures figures = figures_;
-  figures.declared_mean_rate = contract.mean_rate.get_bytes_per_second();
-  figures.declared_peak_rate = find_peak_rate(contract).value_or(Bitrate{}).get_bytes_per_second();
-  figures.declared_buffer_size = static_cast<double>(contract.buffer_size.value_or(0));
-  figures.has_alarm = excess_time_ ? 1 : 0;
-  return figures;
+  InputMetrics metrics = metrics_;
+  metrics.declared_mean_rate = contract.mean_rate.get_bytes_per_second();
+  metrics.declared_peak_rate = find_peak_rate(contract).value_or(Bitrate{}).get_bytes_per_second();
+  metrics.declared_buffer_size = static_cast<double>(contract.buffer_size.value_or(0));
+  metrics.has_alarm = excess_time_ ? 1 : 0;
+  return metrics;
 }
 
 }  // namespace fogrelay::origin

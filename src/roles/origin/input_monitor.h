@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "roles/origin/contract_meter.h"
-#include "roles/origin/input_figures.h"
+#include "roles/origin/input_metrics.h"
 #include "roles/origin/origin.h"
 
 namespace fogrelay::origin {
@@ -35,7 +35,7 @@ class InputMonitor {
   [[nodiscard]] bool is_input_continuous(TimePoint now) const;
   // Bit n is set if the input lost packets about n seconds ago.
   [[nodiscard]] std::uint32_t get_damage_mask() const { return damage_mask_; }
-  [[nodiscard]] InputFigures get_figures() const;
+  [[nodiscard]] InputMetrics get_input_metrics() const;
 
  private:
   [[nodiscard]] Duration get_jitter_allowance() const;
@@ -61,7 +61,7 @@ class InputMonitor {
   std::int64_t compared_window_count_ = 0;  // Whole windows under the current contract.
   std::optional<TimePoint> excess_time_;    // The alarm is raised while this is set.
   ContractMeter meter_;
-  InputFigures figures_;  // Only the measured ones.
+  InputMetrics metrics_;  // Only the measured ones.
 };
 
 }  // namespace fogrelay::origin

@@ -144,12 +144,12 @@ CatalogStream LadderMonitor::get_catalog_entry() const {
   return stream;
 }
 
-InputFigures LadderMonitor::get_figures(TrackId track_id) const {
+InputMetrics LadderMonitor::get_input_metrics(TrackId track_id) const {
   const Rendition& rendition = *std::ranges::find(renditions_, track_id, get_track_id<Rendition>);
-  InputFigures figures = rendition.input->get_figures();
-  figures.is_stopped = rendition.is_listed ? 0 : 1;
-  figures.is_misaligned = rendition.is_misaligned ? 1 : 0;
-  return figures;
+  InputMetrics metrics = rendition.input->get_input_metrics();
+  metrics.is_stopped = rendition.is_listed ? 0 : 1;
+  metrics.is_misaligned = rendition.is_misaligned ? 1 : 0;
+  return metrics;
 }
 
 }  // namespace fogrelay::origin

@@ -24,7 +24,7 @@ class LadderMonitor {
   // only after its last chunk, so its audio and tables must not be published.
   [[nodiscard]] bool is_stopped(TimePoint now, TrackId track_id) const;
   [[nodiscard]] CatalogStream get_catalog_entry() const;
-  [[nodiscard]] InputFigures get_figures(TrackId track_id) const;
+  [[nodiscard]] InputMetrics get_input_metrics(TrackId track_id) const;
 
  private:
   struct Keyframe {

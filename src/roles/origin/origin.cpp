@@ -188,15 +188,16 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     sink.add_metric("origin_publication_delay_seconds",
                     "From the last chunk's first input byte to its publication.",
                     to_seconds(publication_delay_));
-    InputFigures total;
-    for (const TrackConfig& track : config_.tracks) merge_figures(total, get_figures(track.id));
-    export_figures(total, "origin_", sink);
+    InputMetrics total;
+    for (const TrackConfig& track : config_.tracks)
+      merge_input_metrics(total, get_input_metrics(track.id));
+    export_input_metrics(total, "origin_", sink);
     log_.collect_metrics(now_, sink);
     server_.collect_metrics(now_, sink);
   }
 
   void collect_track_metrics(TrackId track_id, MetricSink& sink) const override {
-    export_figures(get_figures(track_id), "origin_track_", sink);
+    export_input_metrics(get_input_metrics(track_id), "origin_track_", sink);
   }
 
  private:
@@ -204,12 +205,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   [[nodiscard]] const StreamIndex& get_index() const { return log_.get_index_log().get_index(); }
 
-  [[nodiscard]] InputFigures get_figures(TrackId track_id) const {
-    InputFigures figures = ladders_[ladder_indices_.at(track_id)].get_figures(track_id);
+  [[nodiscard]] InputMetrics get_input_metrics(TrackId track_id) const {
+    InputMetrics metrics = ladders_[ladder_indices_.at(track_id)].get_input_metrics(track_id);
     const PackingMonitor& packing = publishers_.at(track_id).get_packing_monitor();
-    figures.packing_ratio = packing.get_measured_ratio();
-    figures.has_packing_alarm = packing.has_shortfall() ? 1 : 0;
-    return figures;
+    metrics.packing_ratio = packing.get_measured_ratio();
+    metrics.has_packing_alarm = packing.has_shortfall() ? 1 : 0;
+    return metrics;
   }
 
   TrackPublisher& get_publisher(TrackId track_id) {

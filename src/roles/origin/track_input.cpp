@@ -130,13 +130,13 @@ CatalogTrack TrackInput::get_catalog_entry() const {
   return {track_.id, track_.contract.mean_rate, planning_rate};
 }
 
-InputFigures TrackInput::get_figures() const {
-  InputFigures figures = monitor_.get_figures();
-  figures.discarded_byte_count =
+InputMetrics TrackInput::get_input_metrics() const {
+  InputMetrics metrics = monitor_.get_input_metrics();
+  metrics.discarded_byte_count =
       static_cast<double>(discarded_size_ + shaper_.get_discarded_size());
-  figures.planning_rate = get_catalog_entry().planning_rate.get_bytes_per_second();
-  figures.backlog_seconds = to_seconds(shaper_.get_backlog());
-  return figures;
+  metrics.planning_rate = get_catalog_entry().planning_rate.get_bytes_per_second();
+  metrics.backlog_seconds = to_seconds(shaper_.get_backlog());
+  return metrics;
 }
 
 }  // namespace fogrelay::origin

@@ -56,7 +56,7 @@ class TrackInput {
   [[nodiscard]] std::uint32_t get_damage_mask() const { return monitor_.get_damage_mask(); }
   // The rates for the catalog and the chunk headers, before packing.
   [[nodiscard]] CatalogTrack get_catalog_entry() const;
-  [[nodiscard]] InputFigures get_figures() const;
+  [[nodiscard]] InputMetrics get_input_metrics() const;
 
  private:
   void shape_input(TimePoint now, const InputData& input);

@@ -96,7 +96,7 @@ void TransportSelector::restart_silence(TimePoint now) {
 bool TransportSelector::check_transport(TimePoint now, const LinkEstimator& link) {
   track_playback(now);
   if (network_.has_socket_per_peer() && !has_reached_server_) {
-    greet_edges_over_tcp(now);
+    send_tcp_hellos(now);
     return false;
   }
   if (has_first_contact_failed(now) || (transport_ == Transport::tcp && should_leave_tcp(now))) {
@@ -170,7 +170,7 @@ bool TransportSelector::awaits_webrtc(TimePoint now) const {
 }
 
 // The WebRTC handshakes continue, and handle_answer takes the transport that answers first.
-void TransportSelector::greet_edges_over_tcp(TimePoint now) {
+void TransportSelector::send_tcp_hellos(TimePoint now) {
   if (now < next_tcp_hello_time_ || awaits_webrtc(now)) return;
   next_tcp_hello_time_ = now + max_hello_interval;
   for (const EdgeConnection& edge : edges_) {

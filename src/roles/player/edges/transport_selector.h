@@ -46,7 +46,7 @@ class TransportSelector {
   void track_playback(TimePoint now);
   [[nodiscard]] bool has_first_contact_failed(TimePoint now) const;
   [[nodiscard]] bool awaits_webrtc(TimePoint now) const;
-  void greet_edges_over_tcp(TimePoint now);
+  void send_tcp_hellos(TimePoint now);
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_udp_silent(TimePoint now) const;
   [[nodiscard]] bool is_playback_impaired(TimePoint now) const;

@@ -30,9 +30,9 @@ TEST(InputMonitorTest, CmafSegmentsOfSixSecondsRaiseNoAlarmAndShowTheirRate) {
     const Bytes bytes(is_start ? 112'000 : time % 6s < 3900ms ? 16'000 : 0);
     monitor.add_input(TimePoint{time}, {.bytes = bytes, .is_random_access = is_start});
     monitor.update_rates(TimePoint{time});
-    ASSERT_EQ(monitor.get_figures().has_alarm, 0) << time.count();
+    ASSERT_EQ(monitor.get_input_metrics().has_alarm, 0) << time.count();
     if (time < 13s) continue;
-    ASSERT_NEAR(monitor.get_figures().rate, 120'000, 20'000) << time.count();
+    ASSERT_NEAR(monitor.get_input_metrics().rate, 120'000, 20'000) << time.count();
   }
 }
 

@@ -1,4 +1,4 @@
-#include "roles/origin/input_figures.h"
+#include "roles/origin/input_metrics.h"
 
 #include <algorithm>
 #include <array>
@@ -11,59 +11,59 @@ enum class Aggregation : std::uint8_t { sum, maximum };
 using enum Aggregation;
 
 struct FigureDescription {
-  double InputFigures::*member;
+  double InputMetrics::*member;
   Aggregation aggregation;
   std::string_view name;
   std::string_view help;
 };
 
 constexpr auto descriptions = std::to_array<FigureDescription>({
-    {&InputFigures::byte_count, sum, "input_bytes_total", "Bytes received from the encoder."},
-    {&InputFigures::discarded_byte_count, sum, "discarded_input_bytes_total",
+    {&InputMetrics::byte_count, sum, "input_bytes_total", "Bytes received from the encoder."},
+    {&InputMetrics::discarded_byte_count, sum, "discarded_input_bytes_total",
      "Input that the origin discarded after a stall or above 200 Mbit/s."},
-    {&InputFigures::rate, sum, "input_bytes_per_second", "Input rate in the last second."},
-    {&InputFigures::declared_mean_rate, sum, "declared_mean_bytes_per_second",
+    {&InputMetrics::rate, sum, "input_bytes_per_second", "Input rate in the last second."},
+    {&InputMetrics::declared_mean_rate, sum, "declared_mean_bytes_per_second",
      "Declared mean payload rate."},
-    {&InputFigures::declared_peak_rate, sum, "declared_peak_bytes_per_second",
+    {&InputMetrics::declared_peak_rate, sum, "declared_peak_bytes_per_second",
      "Declared peak payload rate, or 0 if only a buffer is declared."},
-    {&InputFigures::declared_buffer_size, sum, "declared_buffer_bytes",
+    {&InputMetrics::declared_buffer_size, sum, "declared_buffer_bytes",
      "Declared buffer, or 0 if none is declared."},
-    {&InputFigures::planning_rate, sum, "planning_bytes_per_second",
+    {&InputMetrics::planning_rate, sum, "planning_bytes_per_second",
      "Payload rate that capacity is sized for."},
-    {&InputFigures::required_rate, sum, "required_bytes_per_second",
+    {&InputMetrics::required_rate, sum, "required_bytes_per_second",
      "Lowest mean rate that describes the last 30 s of input, with the declared buffer."},
-    {&InputFigures::required_buffer_size, sum, "required_buffer_bytes",
+    {&InputMetrics::required_buffer_size, sum, "required_buffer_bytes",
      "Smallest buffer that describes the last 30 s of input, at the declared mean rate."},
-    {&InputFigures::backlog_seconds, maximum, "backlog_seconds",
+    {&InputMetrics::backlog_seconds, maximum, "backlog_seconds",
      "Backlog of a link at the planning rate, up to about half the playout deadline."},
-    {&InputFigures::has_video, maximum, "input_has_video",
+    {&InputMetrics::has_video, maximum, "input_has_video",
      "1 while the input has video, or the audio of a stream that never had video."},
-    {&InputFigures::has_alarm, maximum, "input_rate_alarm",
+    {&InputMetrics::has_alarm, maximum, "input_rate_alarm",
      "1 while the input exceeds a declared rate or the declared buffer."},
-    {&InputFigures::packing_ratio, maximum, "packing_ratio",
+    {&InputMetrics::packing_ratio, maximum, "packing_ratio",
      "Packed over unpacked size of the last 2 s of input."},
-    {&InputFigures::has_packing_alarm, maximum, "packing_alarm",
+    {&InputMetrics::has_packing_alarm, maximum, "packing_alarm",
      "1 while packing saves less than the packet headers."},
-    {&InputFigures::is_stopped, maximum, "rendition_stopped",
+    {&InputMetrics::is_stopped, maximum, "rendition_stopped",
      "1 while a rendition is out of the catalog, because only the others have input."},
-    {&InputFigures::is_misaligned, maximum, "rendition_misaligned",
+    {&InputMetrics::is_misaligned, maximum, "rendition_misaligned",
      "1 while a rendition shares no keyframe with the highest one."},
 });
 
 }  // namespace
 
-void merge_figures(InputFigures& total, const InputFigures& figures) {
+void merge_input_metrics(InputMetrics& total, const InputMetrics& metrics) {
   for (const FigureDescription& description : descriptions) {
     double& value = total.*description.member;
-    const double term = figures.*description.member;
+    const double term = metrics.*description.member;
     value = description.aggregation == sum ? value + term : std::max(value, term);
   }
 }
 
-void export_figures(const InputFigures& figures, std::string_view prefix, MetricSink& sink) {
+void export_input_metrics(const InputMetrics& metrics, std::string_view prefix, MetricSink& sink) {
   for (const FigureDescription& description : descriptions) {
     sink.add_metric(std::string{prefix}.append(description.name), description.help,
-                    figures.*description.member);
+                    metrics.*description.member);
   }
 }
 

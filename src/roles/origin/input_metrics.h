@@ -6,7 +6,7 @@
 namespace fogrelay::origin {
 
 // Sizes are in bytes, rates in bytes per second, and flags are 0 or 1.
-struct InputFigures {
+struct InputMetrics {
   double byte_count = 0;
   double discarded_byte_count = 0;
   double rate = 0;
@@ -26,8 +26,8 @@ struct InputFigures {
 };
 
 // Adds counts, sizes and rates, and takes the maximum of the others.
-void merge_figures(InputFigures& total, const InputFigures& figures);
+void merge_input_metrics(InputMetrics& total, const InputMetrics& metrics);
 // Each metric's name starts with `prefix`.
-void export_figures(const InputFigures& figures, std::string_view prefix, MetricSink& sink);
+void export_input_metrics(const InputMetrics& metrics, std::string_view prefix, MetricSink& sink);
 
 }  // namespace fogrelay::origin
