@@ -129,6 +129,15 @@ def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count,
     min_busy_seconds = {"edge": 4.5, "scheduler": 4}[role]
     assert busy_seconds > min_busy_seconds if is_saturated else busy_seconds < 1
     assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
+    assert busy_seconds / 5 == pytest.approx(
+        max(
+            sum(row[role][name]["max"] for row in report["servers"][-5:]) / 5
+            for name in ("role_thread_utilization", "all_cores_utilization")
+        ),
+        abs=0.1,
+    )
+    overflow_count = sum(row[role]["socket_overflow"]["sum"] for row in report["servers"])
+    assert (overflow_count > 0) == is_saturated
     if not is_saturated:
         assert_promises_kept(exit_code, report)
         assert report["players"]["carried"] == 20
@@ -165,6 +174,37 @@ def test_short_faults_delay_playback_without_a_gap(tmp_path, mode):
     delays_ms = [row["p99_ms"] for row in report["timeline"]]
     for start_s, added_ms in [(3, 60), (9, 400), (13, 400)]:
         assert max(delays_ms[start_s - 1 : start_s + 1]) > delays_ms[7] + added_ms
+
+
+def test_report_shows_the_phase_and_the_site_that_a_fault_delays(tmp_path):
+    events = [
+        'at_s = 0\nkind = "delay_spike"\nrole = "origin"\nfraction = 1\ndelay_ms = 200\n',
+        'at_s = 6\nkind = "kill"\nrole = "edge"\nfraction = 0.5\nsite = 1\n',
+    ]
+    _, baseline = run_bench(tmp_path, write_scenario(tmp_path), "--mode", "sim")
+    scenario = write_scenario(tmp_path, "[[events]]\n".join(events))
+    _, report = run_bench(tmp_path, scenario, "--mode", "sim")
+
+    def get_median_ms(source, phase):
+        return source["timing"]["chunk_ms"][phase]["p50"]
+
+    phases = ["input_complete", "left_origin", "reached_edge", "reached_fog_node", "decodable"]
+    medians_ms = [get_median_ms(baseline, phase) for phase in [*phases, "released"]]
+    assert medians_ms == sorted(medians_ms)
+    limits_ms = [get_median_ms(baseline, phase) for phase in ("direct_limit", "path_limit")]
+    assert medians_ms[0] < limits_ms[0] < limits_ms[1] <= medians_ms[4]
+    added_ms = [get_median_ms(report, phase) - get_median_ms(baseline, phase) for phase in phases]
+    assert added_ms == pytest.approx([0, 0, 200, 200, 200], abs=20)
+    assert report["timing"]["causes"]["all"]["own"]["first_stripe"] > 0.5
+    assert baseline["timing"]["join_ms"]["fed_by_fog"]["count"] == 20
+
+    assert sum(site["offered"] for site in report["sites"]) == 20
+    for row, timeline_row in zip(baseline["servers"], baseline["timeline"], strict=True):
+        utilization = row["edge"]["uplink_utilization"]
+        rate_mbps = 30 * (utilization["median"] + utilization["max"])
+        assert rate_mbps == pytest.approx(timeline_row["edge_mbps"], abs=0.01)
+    players = report["servers"][7]["edge"]["players_admitted"]
+    assert (players["max_site"], players["sum"]) == (0, players["max"])
 
 
 def test_cpu_limit_bounds_what_edges_send(tmp_path):
@@ -322,6 +362,13 @@ def test_dilated_run_waits_for_a_stalled_swarm_and_matches_the_simulator(tmp_pat
     assert report["players"]["carried"] == expected_report["players"]["carried"]
     assert report["delay_ms"]["p50"] == pytest.approx(expected_report["delay_ms"]["p50"], rel=0.25)
     assert report["fog_quality"]["banned"]["corrupt"] > 0
+    seconds = report["hosts"]["timeline"]
+    assert sum(row["real_s"] for row in seconds) == pytest.approx(
+        2 * len(seconds) + sum(row["held_clock_s"] for row in seconds), abs=0.5
+    )
+    threads = {row["thread"]: row for row in report["hosts"]["totals"][0]["threads"]}
+    assert threads["swarm-0"]["held_clock_s"] > 2.9
+    assert 0 < threads["swarm-0"]["socket_s"] < threads["swarm-0"]["waiting_s"]
 
 
 @pytest.mark.parametrize(
@@ -346,6 +393,8 @@ def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     assert report["players"]["carried"] == 20
     harness = report["harness"]
     assert 0 < harness["socket_bytes_sent_across_hosts"] < harness["socket_bytes_sent"]
+    names = [row["thread"] for row in report["hosts"]["totals"][1]["threads"]]
+    assert names == ["edge-1", "scheduler-1", "swarm-0", *(["gateway"] if routing else [])]
 
     arguments = ["bench", scenario, *options, "--merge", "--report", tmp_path / "other.json"]
     assert "other options" in run_fogrelay(*arguments, "--seed", 2, check=False).stderr

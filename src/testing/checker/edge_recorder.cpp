@@ -37,6 +37,25 @@ class EdgeRecorder final : public GrantRecorder {
     if (!is_direct_stripe) other_load_.wire_bytes[now / load_interval] += wire_size;
   }
 
+  // A chunk that the edge fetches only as repairs, as after a restart, has no arrival time.
+  void record_receive(RunTime now, NodeIndex /*source*/, ByteView datagram) override {
+    constexpr std::size_t max_incomplete_chunk_count = 256;
+    const std::optional<StripeHeader> stripe = read_stripe_header(datagram);
+    if (!stripe || stripe->stripe_index >= data_stripe_count) return;
+    const TrackId track_id = get_edge_stripe_track(*stripe);
+    auto& [chunks, masks] = input_tracks_[track_id];
+    const SequenceNumber latest_sequence = chunks.get_latest();
+    const SequenceNumber sequence = chunks.add_stripe(*stripe);
+    if (sequence > latest_sequence && !stripe->is_repair) masks[sequence] = 0;
+    if (masks.size() > max_incomplete_chunk_count) masks.erase(masks.begin());
+    const auto entry = masks.find(sequence);
+    if (entry == masks.end()) return;
+    entry->second |= 1U << stripe->stripe_index;
+    if (entry->second != all_data_stripes_mask) return;
+    masks.erase(entry);
+    shard_.record.timing.add_arrival(now, RelayPhase::reached_edge, track_id, sequence);
+  }
+
   void record_message(RunTime now, Direction /*direction*/, const Address& peer,
                       ByteView plaintext) override {
     const auto message =
@@ -63,6 +82,10 @@ class EdgeRecorder final : public GrantRecorder {
     SequenceNumber available_sequence;
     SequenceNumber pushed_sequence;  // Of the last direct stripe.
     std::size_t max_stripe_wire_size = 0;
+  };
+  struct InputTrack {
+    SequenceTracker chunks;
+    std::map<SequenceNumber, StripeMask> masks;  // The stripes that have come from the origins.
   };
   struct Player {
     Address address;
@@ -330,6 +353,7 @@ class EdgeRecorder final : public GrantRecorder {
   ServiceRecorder service_;
   std::unordered_map<NodeIndex, Player> players_;
   TrackMap<Track> tracks_;
+  TrackMap<InputTrack> input_tracks_;
   RunTime backlog_time_ = -never;  // When the backlog last was half the playout deadline.
 };
 

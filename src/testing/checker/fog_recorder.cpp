@@ -26,6 +26,8 @@ class FogRecorder final : public GrantRecorder {
     // A chunk can become a sample only before any of its stripes has been forwarded.
     const bool is_first_stripe = sequence > track.received_sequence;
     track.received_sequence = std::max(track.received_sequence, sequence);
+    if (is_first_stripe && !stripe->is_repair)
+      shard_.record.timing.add_arrival(now, RelayPhase::reached_fog_node, track_id, sequence);
     if (is_first_stripe && (has_shed_ || now >= track.sample_time + sample_interval)) {
       for (auto& [stripe_index, feed] : track.feeds) {
         if (!std::exchange(feed.has_sample, false)) feed.missed_sequence = track.sampled_sequence;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <span>
 
 namespace fogrelay::checker {
 namespace {
@@ -50,6 +51,12 @@ void Histogram::subtract_histogram(const Histogram& part) {
 
 std::uint64_t Histogram::get_count() const {
   return std::accumulate(counts.begin(), counts.end(), infinite_count);
+}
+
+std::uint64_t Histogram::count_values_from(std::uint64_t min_value) const {
+  const std::span buckets{counts};
+  const auto tail = buckets.subspan(std::min(get_bucket_index(min_value), buckets.size()));
+  return std::accumulate(tail.begin(), tail.end(), std::uint64_t{0});
 }
 
 std::optional<std::uint64_t> Histogram::get_quantile(std::uint64_t per_mille) const {

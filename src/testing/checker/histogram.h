@@ -17,6 +17,8 @@ struct Histogram {
   // *this must include every value of `part`.
   void subtract_histogram(const Histogram& part);
   [[nodiscard]] std::uint64_t get_count() const;
+  // Of the finite values. `min_value` is rounded as they are.
+  [[nodiscard]] std::uint64_t count_values_from(std::uint64_t min_value) const;
   // The nearest-rank quantile `per_mille` / 1000: 0 if there is no value, nullopt if infinite.
   [[nodiscard]] std::optional<std::uint64_t> get_quantile(std::uint64_t per_mille) const;
 

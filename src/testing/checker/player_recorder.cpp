@@ -8,6 +8,7 @@
 #include "testing/checker/edge_contacts.h"
 #include "testing/checker/fit_model.h"
 #include "testing/checker/packet_reader.h"
+#include "testing/checker/play_timer.h"
 #include "testing/checker/player_supply.h"
 #include "testing/checker/sender_recorder.h"
 #include "testing/checker/supply.h"
@@ -40,7 +41,7 @@ struct PlayerTrack {
 
 // The state of a running player.
 struct Process {
-  explicit Process(const RunDescription& description) : supply(description) {}
+  Process(Shard& shard, NodeIndex node) : supply(shard.description), timer(shard, node) {}
 
   std::uint64_t player_id = 0;
   SessionRecord session;
@@ -49,6 +50,7 @@ struct Process {
   std::vector<std::size_t> stored_indices;  // Of its earlier sessions, in Record::sessions.
   EdgeContacts contacts;
   PlayerSupply supply;
+  PlayTimer timer;
   TrackMap<PlayerTrack> tracks;
   TrackId track;  // Of the chunks and skips that it releases now.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
@@ -70,7 +72,7 @@ class PlayerRecorder final : public SenderRecorder {
     if (process_) {
       end_session(now);
     } else {
-      process_ = std::make_unique<Process>(shard_.description);
+      process_ = std::make_unique<Process>(shard_, node_);
     }
     trace_event({.time = now, .event = "join"});
     start_session(now, SessionEnd::exit);
@@ -120,6 +122,8 @@ class PlayerRecorder final : public SenderRecorder {
         decode_selected_message<PlayerUpdate, EdgeStatus, RepairRequest, RepairRefusal,
                                 SubscriptionUpdate, SubscriptionStatus, TrackSwitch>(plaintext);
     if (!message) return;
+    if (const auto* status = std::get_if<EdgeStatus>(&*message); status && status->direct_mask != 0)
+      process_->timer.set_direct_transport(peer.transport);
     if (const auto index = shard_.description.find_node(peer)) {
       std::visit([&](const auto& content) { handle_message(now, *index, content); }, *message);
     }
@@ -138,6 +142,8 @@ class PlayerRecorder final : public SenderRecorder {
     }
     SessionRecord& record = expired_session ? *expired_session : process_->session;
     if (!record.first_play_time) record.first_play_time = now;
+    if (!record.fog_play_time && chunk.fog_bytes > 0 && chunk.fog_bytes >= chunk.edge_bytes)
+      record.fog_play_time = now;
     ++shard_.progress.played_count;
     shard_.record.played_bytes += chunk.payload.size();
 
@@ -162,8 +168,21 @@ class PlayerRecorder final : public SenderRecorder {
       process_->previous_t0 = shard_.description.get_input_time(*content->offset);
       advance_timeline(now, chunk.sequence, *content->offset, content->size);
     }
-    add_delay(now, record, process_->previous_t0);
-    process_->supply.release_chunk(track, chunk.sequence);
+    const RunTime t0 = process_->previous_t0;
+    const RunTime input_end_time =
+        content && content->offset
+            ? shard_.description.get_input_time(*content->offset + content->size - 1)
+            : t0;
+    process_->timer.add_play(
+        {.t0 = t0,
+         .input_end_time = input_end_time,
+         .admission_time = record.admission_time.value_or(now),
+         .release_time = now,
+         .track = track,
+         .size = chunk.payload.size(),
+         .has_keyframe = chunk.random_access_offset.has_value(),
+         .is_counted = try_add_delay(now, record, t0),
+         .delivery = process_->supply.get_delivery_times(now, track, chunk.sequence)});
     process_->contacts.release_chunk(track, chunk.sequence, process_->previous_t0);
   }
 
@@ -171,6 +190,7 @@ class PlayerRecorder final : public SenderRecorder {
     if (!process_) return;
     const TrackId track = process_->track;
     SkipRecord skip = describe_skip(now, track, sequence, reason);
+    process_->timer.add_skip(now);
     // After a rejoin, a second edge may name a part of the gap that the first did not know.
     const PlayerTrack& history = process_->tracks[track];
     if (sequence <= history.earlier_sequence &&
@@ -433,8 +453,8 @@ class PlayerRecorder final : public SenderRecorder {
         is_from_edge || (supply.has_subscribed(source, stripe) &&
                          now < shard_.description.nodes[source].corruption_start_time);
     const bool is_on_channel = is_from_edge && !process_->contacts.is_connecting(source);
-    const std::uint32_t count =
-        supply.add_stripe(stripe, sequence.get_epoch(), {now, part, is_on_channel, is_intact});
+    const std::uint32_t count = supply.add_stripe(stripe, sequence.get_epoch(),
+                                                  {now, part, is_on_channel, is_intact, source});
     if (is_from_edge) {
       add_edge_sequence(source, stripe.track_id, sequence);
     } else if (!stripe.is_repair) {
@@ -680,9 +700,10 @@ class PlayerRecorder final : public SenderRecorder {
     process_->last_played_offset = offset + size - 1;
   }
 
-  void add_delay(RunTime now, SessionRecord& record, RunTime t0) {
+  // Returns false for a chunk that does not count, such as a catch-up chunk.
+  bool try_add_delay(RunTime now, SessionRecord& record, RunTime t0) {
     SecondRecord* second = shard_.find_second(t0);
-    if (second == nullptr || t0 < record.admission_time) return;
+    if (second == nullptr || t0 < record.admission_time) return false;
     second->delays_ms.add_value(to_milliseconds(now - t0));
     if (has_slow_line_) second->slow_line_delays_ms.add_value(to_milliseconds(now - t0));
     ++record.played_count;
@@ -691,6 +712,7 @@ class PlayerRecorder final : public SenderRecorder {
       ++second->on_time_count;
       ++record.on_time_count;
     }
+    return true;
   }
 
   std::unique_ptr<Process> process_;

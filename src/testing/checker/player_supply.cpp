@@ -19,6 +19,7 @@ std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t
   const auto age = static_cast<std::int16_t>(delivery.low_sequence - low_sequence);
   if (age > 0 && delivery.count > 0) return 0;  // A stale stripe must not displace a newer chunk.
   if (age != 0) delivery = {.low_sequence = low_sequence};
+  delivery.first_time = std::min(delivery.first_time, arrival.time);
   const std::uint8_t index = header.stripe_index;
   if (!delivery.first_halves[index] && !delivery.second_halves[index]) ++delivery.count;
   if (arrival.part != StripePart::second_half) delivery.first_halves[index] = true;
@@ -37,6 +38,8 @@ std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t
         (delivery.intact_first_halves & delivery.intact_second_halves).count() >=
             data_stripe_count) {
       delivery.decodable_time = arrival.time;
+      delivery.last_sender = arrival.sender;
+      delivery.is_last_repair = header.is_repair;
     }
   }
   return delivery.count;
@@ -135,6 +138,16 @@ DeliveredStripes PlayerSupply::release_chunk(TrackId track, SequenceNumber seque
       static_cast<StripeMask>((stripes & StripeIndexSet{all_data_stripes_mask}).to_ulong());
   return {data_mask, static_cast<std::uint32_t>((stripes >> data_stripe_count).count()),
           delivery.edge_mask, delivery.complete_time, delivery.decodable_time};
+}
+
+DeliveryTimes PlayerSupply::get_delivery_times(RunTime now, TrackId track,
+                                               SequenceNumber sequence) const {
+  const auto epoch = deliveries_.find({sequence.get_epoch(), track});
+  if (epoch == deliveries_.end()) return {now, now};
+  const ChunkDelivery& delivery = epoch->second[sequence.value % epoch->second.size()];
+  if (delivery.low_sequence != static_cast<std::uint16_t>(sequence.value)) return {now, now};
+  return {std::min(now, delivery.first_time), std::min(now, delivery.decodable_time),
+          delivery.last_sender, delivery.is_last_repair};
 }
 
 std::vector<SourceEnd> PlayerSupply::take_source_ends() {

@@ -17,6 +17,14 @@ struct StripeArrival {
   StripePart part{};
   bool is_from_edge = false;  // Over a channel whose key the player has.
   bool is_intact = false;     // For this process, from a sender that has corrupted no data.
+  NodeIndex sender = 0;
+};
+
+struct DeliveryTimes {
+  RunTime first_time{};
+  RunTime decodable_time{};
+  NodeIndex last_sender = 0;  // These two are of the stripe that made the chunk decodable.
+  bool is_last_repair = false;
 };
 
 class PlayerSupply {
@@ -56,6 +64,9 @@ class PlayerSupply {
 
   // Returns what had arrived. A chunk that is too old to be known counts as complete.
   DeliveredStripes release_chunk(TrackId track, SequenceNumber sequence);
+  // Of a chunk that is played at `now`, which also replaces an unknown time.
+  [[nodiscard]] DeliveryTimes get_delivery_times(RunTime now, TrackId track,
+                                                 SequenceNumber sequence) const;
   [[nodiscard]] std::vector<SourceEnd> take_source_ends();
 
  private:
@@ -86,6 +97,9 @@ class PlayerSupply {
     std::uint16_t low_sequence = 0;
     std::uint16_t count = 0;
     StripeMask edge_mask = 0;
+    NodeIndex last_sender = 0;  // See DeliveryTimes.
+    bool is_last_repair = false;
+    RunTime first_time = never;
     RunTime complete_time = never;
     RunTime decodable_time = never;
     StripeIndexSet first_halves;  // A whole stripe is in both sets.

@@ -94,6 +94,7 @@ void merge_record(Record& total, Record shard) {
     total.seconds[second].slow_line_delays_ms.add_histogram(
         shard.seconds[second].slow_line_delays_ms);
     total.seconds[second].fog_bytes += shard.seconds[second].fog_bytes;
+    total.seconds[second].borrowed_fog_bytes += shard.seconds[second].borrowed_fog_bytes;
   }
   append_elements(total.sessions, shard.sessions);
   append_elements(total.observations, shard.observations);
@@ -113,6 +114,7 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.access.key_uses, shard.access.key_uses);
   append_elements(total.access.key_grants, shard.access.key_grants);
   append_elements(total.access.fog_node_uses, shard.access.fog_node_uses);
+  total.timing.add_record(shard.timing);
   total.lateness_us.add_histogram(shard.lateness_us);
   total.violations.add_log(shard.violations);
 }

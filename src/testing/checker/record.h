@@ -7,6 +7,7 @@
 #include "testing/checker/access_record.h"
 #include "testing/checker/histogram.h"
 #include "testing/checker/session_record.h"
+#include "testing/checker/timing_record.h"
 #include "testing/checker/violations.h"
 
 namespace fogrelay::checker {
@@ -173,12 +174,14 @@ struct SecondRecord {
   Histogram delays_ms;
   Histogram slow_line_delays_ms;  // The part of delays_ms for which has_slow_line holds.
   std::uint64_t fog_bytes = 0;
+  std::uint64_t borrowed_fog_bytes = 0;  // Of fog_bytes: to players of another site.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.on_time_count);
     visit(2, self.delays_ms);
     visit(3, self.fog_bytes);
     visit(4, self.slow_line_delays_ms);
+    visit(5, self.borrowed_fog_bytes);
   }
 };
 
@@ -267,6 +270,7 @@ struct Record {
   std::vector<RunTime> audit_times;
   std::vector<std::string> invalid_reasons;
   AccessRecord access;
+  TimingRecord timing;
   Histogram lateness_us;
   ViolationLog violations;
   ExcuseCounts excuses;  // Counted on the merged record, and not serialized.
@@ -294,6 +298,7 @@ struct Record {
     visit(20, self.input_outages);
     visit(21, self.access);
     visit(22, self.service_periods);
+    visit(23, self.timing);
   }
 };
 

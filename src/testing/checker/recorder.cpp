@@ -18,7 +18,7 @@ std::unique_ptr<SenderRecorder> create_node_recorder(Shard& shard, NodeIndex nod
     case Role::player:
       return create_player_recorder(shard, node);
     default:
-      return std::make_unique<SenderRecorder>(shard, node);
+      return create_origin_recorder(shard, node);
   }
 }
 

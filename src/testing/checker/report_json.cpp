@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <set>
 
 #include "testing/checker/fit_model.h"
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
+#include "testing/checker/timing_json.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -47,7 +47,14 @@ class Occupancy {
   std::vector<std::int64_t> changes_;
 };
 
-// Totals over one [[players]] table, or over all.
+// Totals over the sessions of one viewer and its replacements.
+struct Viewer {
+  RunTime admission_time = never;  // The first.
+  RunTime first_skip_t0 = never;
+  Duration longest_gap{};
+};
+
+// Totals over one [[players]] table, one site, or all.
 struct Audience {
   Audience(std::size_t second_count, std::size_t track_count)
       : waiting(second_count),
@@ -55,16 +62,26 @@ struct Audience {
         playing(second_count),
         carried(second_count),
         lowered(second_count),
+        ever_admitted(second_count),
+        ever_skipping(second_count),
         carried_by_track(track_count, carried) {}
 
-  void add_session(const SessionRecord& session, const SessionOutcome& outcome,
-                   std::uint32_t viewer_index) {
+  void add_viewer(const Viewer& viewer) {
+    ++offered_count;
+    if (viewer.admission_time == never) return;
+    ++admitted_count;
+    longest_gaps.push_back(viewer.longest_gap);
+    // An interval that starts within a second counts from the next one.
+    ever_admitted.add_interval(viewer.admission_time - 1s + 1us, never);
+    if (viewer.first_skip_t0 == never) return;
+    ++skipping_count;
+    ever_skipping.add_interval(viewer.first_skip_t0 - 1s + 1us, never);
+  }
+
+  void add_session(const SessionRecord& session, const SessionOutcome& outcome) {
     ++session_count;
     waiting.add_interval(session.join_time, session.admission_time.value_or(session.end_time));
     if (!session.admission_time) return;
-    admitted_viewers.insert(viewer_index);
-    if (outcome.skipped_count > 0) skipping_viewers.insert(viewer_index);
-    longest_gaps[viewer_index] = std::max(longest_gaps[viewer_index], outcome.longest_gap);
     due_count += outcome.due_count;
     on_time_count += session.on_time_count;
     admitted.add_interval(*session.admission_time, session.end_time);
@@ -98,24 +115,31 @@ struct Audience {
 
   [[nodiscard]] std::uint64_t get_gap_quantile_ms(std::size_t per_mille) const {
     std::vector<Duration> gaps{0us};  // The value of rank 0.
-    for (const auto& [viewer_index, gap] : longest_gaps) gaps.push_back(gap);
+    gaps.insert(gaps.end(), longest_gaps.begin(), longest_gaps.end());
     std::ranges::sort(gaps);
     return to_milliseconds(gaps[(longest_gaps.size() * per_mille + 999) / 1000]);
   }
 
+  [[nodiscard]] double get_skip_free_fraction() const {
+    return compute_ratio(admitted_count - skipping_count, admitted_count);
+  }
+
   [[nodiscard]] Json to_json(const RunDescription& description) const {
-    return {{"offered", offered_viewers.size()},
-            {"admitted", admitted_viewers.size()},
+    return {{"offered", offered_count},
+            {"admitted", admitted_count},
             {"carried", get_carried_count(description)}};
   }
 
-  std::set<std::uint32_t> offered_viewers, admitted_viewers, skipping_viewers;
-  std::map<std::uint32_t, Duration> longest_gaps;  // By admitted viewer.
+  std::uint64_t offered_count = 0;  // These three count viewers.
+  std::uint64_t admitted_count = 0;
+  std::uint64_t skipping_count = 0;
+  std::vector<Duration> longest_gaps;  // Of the admitted viewers.
   std::uint64_t session_count = 0;
   std::uint64_t switch_count = 0;
   std::uint64_t due_count = 0;
   std::uint64_t on_time_count = 0;
   Occupancy waiting, admitted, playing, carried, lowered;
+  Occupancy ever_admitted, ever_skipping;  // Viewers, by the end of each second.
   std::vector<Occupancy> carried_by_track;
 };
 
@@ -140,7 +164,7 @@ Json create_join_json(const Record& record, const Audience& audience, std::int64
   }
   std::ranges::sort(admission_times);
   std::ranges::sort(end_times);
-  const bool are_all_admitted = audience.admitted_viewers.size() == audience.offered_viewers.size();
+  const bool are_all_admitted = audience.admitted_count == audience.offered_count;
   Histogram answer_delays;
   Histogram wait_delays;
   Histogram first_play_delays;
@@ -184,6 +208,8 @@ Json create_timeline_json(const Record& record, const SessionResults& sessions,
   const auto admitted = audience.admitted.get_counts();
   const auto playing = audience.playing.get_counts();
   const auto carried = audience.carried.get_counts();
+  const auto ever_admitted = audience.ever_admitted.get_counts();
+  const auto ever_skipping = audience.ever_skipping.get_counts();
   Json rows = Json::array();
   for (std::size_t index = 0; index < record.seconds.size(); ++index) {
     const SecondRecord& second = record.seconds[index];
@@ -192,19 +218,22 @@ Json create_timeline_json(const Record& record, const SessionResults& sessions,
     for (const EdgeLoad& load : record.edge_loads) {
       edge_rate += get_trailing_rate(load, (index + 1) * load_intervals_per_second - 1);
     }
-    rows.push_back({{"t_s", index},
-                    {"playing", playing[index]},
-                    {"carried", carried[index]},
-                    {"on_time_fraction",
-                     due_count == 0 ? 1.0 : compute_ratio(second.on_time_count, due_count)},
-                    {"p99_ms", to_json_value(second.delays_ms.get_quantile(990))},
-                    {"edge_mbps", edge_rate / 1e6},
-                    {"fog_mbps", static_cast<double>(second.fog_bytes) * 8 / 1e6},
-                    {"admitted", admitted[index]},
-                    {"waiting", waiting[index]},
-                    {"due", due_count},
-                    {"skips", second.delays_ms.infinite_count},
-                    {"p50_ms", to_json_value(second.delays_ms.get_quantile(500))}});
+    rows.push_back(
+        {{"t_s", index},
+         {"playing", playing[index]},
+         {"carried", carried[index]},
+         {"on_time_fraction",
+          due_count == 0 ? 1.0 : compute_ratio(second.on_time_count, due_count)},
+         {"p99_ms", to_json_value(second.delays_ms.get_quantile(990))},
+         {"edge_mbps", edge_rate / 1e6},
+         {"fog_mbps", static_cast<double>(second.fog_bytes) * 8 / 1e6},
+         {"admitted", admitted[index]},
+         {"waiting", waiting[index]},
+         {"due", due_count},
+         {"skips", second.delays_ms.infinite_count},
+         {"p50_ms", to_json_value(second.delays_ms.get_quantile(500))},
+         {"skip_free_fraction", 1 - compute_ratio(ever_skipping[index], ever_admitted[index])},
+         {"borrowed_fraction", compute_ratio(second.borrowed_fog_bytes, second.fog_bytes)}});
   }
   return rows;
 }
@@ -296,6 +325,43 @@ void add_rendition_timeline(const RunDescription& description, const Record& rec
   }
 }
 
+Json create_site_json(const RunDescription& description, const Record& record,
+                      const std::vector<Audience>& sites) {
+  std::vector<std::uint64_t> fog_node_counts(sites.size());
+  for (const NodeDescription& node : description.nodes) {
+    if (node.role == Role::fog) ++fog_node_counts.at(node.site_index);
+  }
+  std::vector<SiteTraffic> traffic = record.timing.site_traffic;
+  traffic.resize(sites.size());
+  Json rows = Json::array();
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const Audience& site = sites[index];
+    Json& row = rows.emplace_back(Json{{"site", index}, {"fog_nodes", fog_node_counts[index]}});
+    row.update(site.to_json(description));
+    row["on_time_fraction"] = compute_ratio(site.on_time_count, site.due_count);
+    row["skip_free_fraction"] = site.get_skip_free_fraction();
+    row["borrowed_fraction"] =
+        compute_ratio(traffic[index].borrowed_bytes, traffic[index].received_bytes);
+    row["lent_fraction"] = compute_ratio(traffic[index].lent_bytes, traffic[index].sent_bytes);
+  }
+  return rows;
+}
+
+// By NodeDescription::viewer_index.
+std::vector<Viewer> collect_viewers(const RunDescription& description, const Record& record,
+                                    const SessionResults& sessions) {
+  std::vector<Viewer> viewers(description.nodes.size());
+  for (std::size_t index = 0; index < record.sessions.size(); ++index) {
+    const SessionRecord& session = record.sessions[index];
+    const SessionOutcome& outcome = sessions.outcomes[index];
+    Viewer& viewer = viewers.at(description.nodes[session.node].viewer_index);
+    viewer = {std::min(viewer.admission_time, session.admission_time.value_or(never)),
+              std::min(viewer.first_skip_t0, outcome.first_skip_t0),
+              std::max(viewer.longest_gap, outcome.longest_gap)};
+  }
+  return viewers;
+}
+
 Json create_excuse_json(const ExcuseCounts& excuses) {
   return {{"stripes_replaced", excuses.replaced_stripe_count},
           {"stripes_shed_by_edges", excuses.edge_shed_stripe_count},
@@ -344,18 +410,23 @@ Json create_report_json(const RunDescription& description, const Record& record,
                         const LivenessResults& liveness, const WorstWindows& worst_windows) {
   Audience audience(record.seconds.size(), description.get_track_count());
   std::vector<Audience> groups(description.group_count, audience);
+  std::vector<Audience> sites(list_edges(description).size(), audience);
+  const auto list_audiences = [&](const NodeDescription& node) {
+    return std::array{&audience, &groups.at(node.group_index), &sites.at(node.site_index)};
+  };
+  const std::vector<Viewer> viewers = collect_viewers(description, record, sessions);
+  std::vector<bool> is_added(viewers.size());
   std::uint64_t edge_cap = 0;
   for (const NodeDescription& node : description.nodes) {
     if (node.role == Role::edge) edge_cap += node.configured_cap.bits_per_second;
-    if (node.role != Role::player) continue;
-    audience.offered_viewers.insert(node.viewer_index);
-    groups.at(node.group_index).offered_viewers.insert(node.viewer_index);
+    if (node.role != Role::player || is_added.at(node.viewer_index)) continue;
+    is_added[node.viewer_index] = true;
+    for (Audience* part : list_audiences(node)) part->add_viewer(viewers[node.viewer_index]);
   }
   for (std::size_t index = 0; index < record.sessions.size(); ++index) {
     const SessionRecord& session = record.sessions[index];
-    const NodeDescription& node = description.nodes[session.node];
-    audience.add_session(session, sessions.outcomes[index], node.viewer_index);
-    groups.at(node.group_index).add_session(session, sessions.outcomes[index], node.viewer_index);
+    for (Audience* part : list_audiences(description.nodes[session.node]))
+      part->add_session(session, sessions.outcomes[index]);
   }
   const Histogram delays = merge_delays(record, 0, record.seconds.size());
 
@@ -374,9 +445,7 @@ Json create_report_json(const RunDescription& description, const Record& record,
       std::set(record.evicted_players.begin(), record.evicted_players.end()).size();
   report["players"]["sessions"] = audience.session_count;
   report["on_time_fraction"] = compute_ratio(audience.on_time_count, audience.due_count);
-  report["skip_free_fraction"] =
-      compute_ratio(audience.admitted_viewers.size() - audience.skipping_viewers.size(),
-                    audience.admitted_viewers.size());
+  report["skip_free_fraction"] = audience.get_skip_free_fraction();
   report["delay_ms"] = {{"p50", to_json_value(delays.get_quantile(500))},
                         {"p99", to_json_value(delays.get_quantile(990))},
                         {"p999", to_json_value(delays.get_quantile(999))},
@@ -419,7 +488,10 @@ Json create_report_json(const RunDescription& description, const Record& record,
     Json& row = report["groups"].emplace_back(group.to_json(description));
     row["on_time_fraction"] = compute_ratio(group.on_time_count, group.due_count);
     row["gap_ms_p99"] = group.get_gap_quantile_ms(990);
+    row["skip_free_fraction"] = group.get_skip_free_fraction();
   }
+  report["timing"] = create_timing_json(record, catalogs, delays);
+  report["sites"] = create_site_json(description, record, sites);
   report["faults"] = Json::array();
   for (const FaultLabel& fault : description.faults) {
     report["faults"].push_back({{"start_s", to_seconds(fault.start)},

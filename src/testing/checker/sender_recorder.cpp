@@ -60,11 +60,12 @@ void SenderRecorder::record_send(RunTime now, std::optional<NodeIndex> destinati
   SecondRecord* second = shard_.find_second(now);
   if (second == nullptr) return;
   if (description_.role == Role::fog) second->fog_bytes += wire_size;
-  if (destination) count_path_bytes(shard_.description.nodes[*destination], is_stripe, wire_size);
+  if (destination)
+    count_path_bytes(*second, shard_.description.nodes[*destination], is_stripe, wire_size);
 }
 
-void SenderRecorder::count_path_bytes(const NodeDescription& receiver, bool is_stripe,
-                                      std::size_t wire_size) {
+void SenderRecorder::count_path_bytes(SecondRecord& second, const NodeDescription& receiver,
+                                      bool is_stripe, std::size_t wire_size) {
   Record& record = shard_.record;
   if (is_stripe) {
     record.stripe_bytes += wire_size;
@@ -73,7 +74,13 @@ void SenderRecorder::count_path_bytes(const NodeDescription& receiver, bool is_s
   if (description_.role == Role::fog && receiver.role == Role::player) {
     record.isp_bytes[description_.isp_index * shard_.description.isp_count + receiver.isp_index] +=
         wire_size;
-    if (receiver.site_index != description_.site_index) record.fog_cross_site_bytes += wire_size;
+    record.timing.get_site_traffic(receiver.site_index).received_bytes += wire_size;
+    record.timing.get_site_traffic(description_.site_index).sent_bytes += wire_size;
+    if (receiver.site_index == description_.site_index) return;
+    record.fog_cross_site_bytes += wire_size;
+    second.borrowed_fog_bytes += wire_size;
+    record.timing.get_site_traffic(receiver.site_index).borrowed_bytes += wire_size;
+    record.timing.get_site_traffic(description_.site_index).lent_bytes += wire_size;
   }
 }
 

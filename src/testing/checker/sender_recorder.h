@@ -7,7 +7,7 @@
 
 namespace fogrelay::checker {
 
-// Checks hop_count and rate_cap. An origin needs no more.
+// Checks hop_count and rate_cap.
 class SenderRecorder : public NodeRecorder {
  public:
   SenderRecorder(Shard& shard, NodeIndex node);
@@ -27,7 +27,8 @@ class SenderRecorder : public NodeRecorder {
     RunTime time;
     std::uint64_t wire_size;
   };
-  void count_path_bytes(const NodeDescription& receiver, bool is_stripe, std::size_t wire_size);
+  void count_path_bytes(SecondRecord& second, const NodeDescription& receiver, bool is_stripe,
+                        std::size_t wire_size);
   void check_hop(RunTime now, NodeIndex destination, bool is_stripe);
   void check_rate(RunTime now, std::size_t wire_size);
 
@@ -36,6 +37,7 @@ class SenderRecorder : public NodeRecorder {
   RunTime next_rate_violation_time_ = -never;
 };
 
+[[nodiscard]] std::unique_ptr<SenderRecorder> create_origin_recorder(Shard& shard, NodeIndex node);
 [[nodiscard]] std::unique_ptr<SenderRecorder> create_edge_recorder(Shard& shard, NodeIndex node);
 [[nodiscard]] std::unique_ptr<SenderRecorder> create_fog_recorder(Shard& shard, NodeIndex node);
 [[nodiscard]] std::unique_ptr<SenderRecorder> create_scheduler_recorder(Shard& shard,

@@ -370,6 +370,8 @@ class SessionChecker {
     }
     ++results_.outcomes.back().due_count;
     ++results_.outcomes.back().skipped_count;
+    RunTime& first_skip_t0 = results_.outcomes.back().first_skip_t0;
+    first_skip_t0 = std::min(first_skip_t0, chunk.t0);
     extend_gap(chunk.span);
     SecondRecord& second = record_.seconds[chunk.t0 / 1s];
     ++second.delays_ms.infinite_count;

@@ -14,6 +14,7 @@ struct SessionOutcome {
   std::uint64_t due_count = 0;
   std::uint64_t skipped_count = 0;  // Logged or not.
   Duration longest_gap{};           // The longest run of skipped chunks, on the stream's timeline.
+  RunTime first_skip_t0 = never;
 };
 
 struct SessionResults {

@@ -186,6 +186,7 @@ struct SessionRecord {
   std::optional<RunTime> answer_time;
   std::optional<RunTime> admission_time;
   std::optional<RunTime> first_play_time;
+  std::optional<RunTime> fog_play_time;  // The first play with half of its bytes from fog nodes.
   RunTime end_time{};
   // These two leave out catch-up chunks.
   std::uint32_t played_count = 0;
@@ -240,6 +241,7 @@ struct SessionRecord {
     visit(20, self.account_index);
     visit(21, self.end_cause);
     visit(22, self.previous_end_cause);
+    visit(23, self.fog_play_time);
   }
 };
 

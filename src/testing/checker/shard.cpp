@@ -65,6 +65,18 @@ SecondRecord* Shard::find_second(RunTime time) {
   return time < 0us || time >= description.duration ? nullptr : &record.seconds[time / 1s];
 }
 
+const Shard::Site& Shard::get_site(NodeIndex node) {
+  if (sites_.empty()) {
+    for (const NodeIndex edge : list_edges(description)) {
+      Site site{edge, never};
+      for (NodeIndex origin = 0; roles[origin] == Role::origin; ++origin)
+        site.origin_delay = std::min(site.origin_delay, description.get_path_rtt(origin, edge) / 2);
+      sites_.push_back(site);
+    }
+  }
+  return sites_.at(description.nodes[node].site_index);
+}
+
 void Shard::check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::string_view rule) {
   if (!is_failed_throughout(description.nodes[fog], now - dead_assignment_grace - 1us, now)) return;
   record.violations.add_violation(

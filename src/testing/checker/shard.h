@@ -17,6 +17,11 @@ inline constexpr Duration dead_assignment_grace = 5s;
 
 class Shard {
  public:
+  struct Site {
+    NodeIndex edge = 0;
+    Duration origin_delay{};  // One way, from the nearest origin to the edge.
+  };
+
   Shard(const RunDescription& run_description, const std::filesystem::path& trace_file);
 
   // Returns nullopt if `payload` is no part of the track's test stream. Compares every byte.
@@ -26,6 +31,7 @@ class Shard {
   void add_observation(const ChunkObservation& observation);
   // Returns nullptr if `time` is outside the run.
   [[nodiscard]] SecondRecord* find_second(RunTime time);
+  [[nodiscard]] const Site& get_site(NodeIndex node);
   // Records a dead_assignment violation if `fog` failed more than the grace period ago.
   void check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::string_view rule);
   // `server` feeds or assigns `fog`.
@@ -45,6 +51,7 @@ class Shard {
   // Recent chunks that were compared with the stream; a copy of one needs only a memcmp.
   TrackMap<std::map<SequenceNumber, VerifiedChunk>> verified_chunks_;
   TrackMap<std::multimap<SequenceNumber, std::size_t>> observation_indices_;
+  std::vector<Site> sites_;  // By index; filled at the first use.
 };
 
 // Decodes a control message only if its type is one of Messages, which saves most of the work.

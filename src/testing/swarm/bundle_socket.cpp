@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "drivers/posix/clock.h"
+
 namespace fogrelay::swarm {
 namespace {
 
@@ -36,14 +38,19 @@ void BundleSocket::flush_bundles() {
   pending_destinations_.clear();
 }
 
-std::size_t BundleSocket::receive_bundle(MutableByteView buffer) const {
-  return std::max<ssize_t>(0, recv(socket_.get_descriptor(), buffer.data(), buffer.size(), 0));
+std::size_t BundleSocket::receive_bundle(MutableByteView buffer) {
+  const TimePoint start_time = posix::get_monotonic_time();
+  const ssize_t size = recv(socket_.get_descriptor(), buffer.data(), buffer.size(), 0);
+  call_duration_ += posix::get_monotonic_time() - start_time;
+  return std::max<ssize_t>(0, size);
 }
 
 // A bundle that the kernel refuses shows in the counters as sent and not received.
 void BundleSocket::send_bundle(Destination& destination) {
+  const TimePoint start_time = posix::get_monotonic_time();
   sendto(socket_.get_descriptor(), destination.bundle.data(), destination.bundle.size(), 0,
          &destination.address.generic, destination.address.get_size());
+  call_duration_ += posix::get_monotonic_time() - start_time;
   destination.bundle.clear();
 }
 

@@ -20,7 +20,9 @@ class BundleSocket {
   void flush_bundles();
   // Returns the size of the bundle, or 0 if none is queued. The kernel may join a server's
   // datagrams (GRO); the result is still a sequence of records.
-  [[nodiscard]] std::size_t receive_bundle(MutableByteView buffer) const;
+  [[nodiscard]] std::size_t receive_bundle(MutableByteView buffer);
+  // The real time that all send and receive calls have taken.
+  [[nodiscard]] Duration get_call_duration() const { return call_duration_; }
 
  private:
   struct Destination {
@@ -33,6 +35,7 @@ class BundleSocket {
   posix::UdpSocket socket_;
   std::vector<Destination> destinations_;
   std::vector<std::size_t> pending_destinations_;
+  Duration call_duration_{};
 };
 
 }  // namespace fogrelay::swarm

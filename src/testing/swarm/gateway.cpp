@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "testing/swarm/bundle_socket.h"
+#include "testing/swarm/thread_timer.h"
 #include "testing/swarm/tunnel_format.h"
 
 namespace fogrelay::swarm {
@@ -49,6 +50,7 @@ void run_gateway(const HostState& host) {
       std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
   const Duration real_step = clock.estimate_real_duration(gateway_step);
+  ThreadTimer timer(host, deployment.get_shard_count());
   while (clock.get_time() < host.plan.get_end_time()) {
     const TimePoint step_end_time = posix::get_monotonic_time() + real_step;
     const TimePoint step_time = clock.get_time();
@@ -65,8 +67,11 @@ void run_gateway(const HostState& host) {
     }
     socket.flush_bundles();
     if (size == 0) host.shard_times.back() = step_time;  // Otherwise it has a backlog.
-    std::this_thread::sleep_for(step_end_time - posix::get_monotonic_time());
+    timer.record_progress(step_time, socket.get_call_duration());
+    timer.measure_wait(
+        [&] { std::this_thread::sleep_for(step_end_time - posix::get_monotonic_time()); });
   }
+  timer.record_progress(host.plan.get_end_time(), socket.get_call_duration());
 }
 
 }  // namespace fogrelay::swarm

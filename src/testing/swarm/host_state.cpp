@@ -22,7 +22,16 @@ HostState::HostState(const harness::RunPlan& run_plan, const Deployment& run_dep
       work_directory(std::move(directory)),
       bound_ports(deployment.get_shard_count()),
       shard_times(deployment.get_shard_count() + 1),
-      progress(deployment.get_shard_count()) {}
+      progress(deployment.get_shard_count()),
+      second_count(std::chrono::ceil<std::chrono::seconds>(plan.description.duration).count()),
+      thread_times(shard_times.size() * second_count) {}
+
+std::vector<harness::ShardIndex> HostState::list_threads() const {
+  std::vector<harness::ShardIndex> shards =
+      deployment.get_host_shards(deployment.options.host_index);
+  if (deployment.options.uses_gateway) shards.push_back(deployment.get_shard_count());
+  return shards;
+}
 
 RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t port) const {
   bound_ports[shard] = port;

@@ -47,6 +47,12 @@ struct HostState {
   // process's memory, and writes the file.
   void write_result(harness::ShardIndex shard, harness::ShardResult result) const;
   [[nodiscard]] std::filesystem::path get_result_path(harness::ShardIndex shard) const;
+  // This host's shards, followed by the shard count if the host has a gateway.
+  [[nodiscard]] std::vector<harness::ShardIndex> list_threads() const;
+  // For each second of the scenario. `shard` is an element of list_threads().
+  [[nodiscard]] std::span<harness::RealTimes> get_thread_times(harness::ShardIndex shard) const {
+    return thread_times.subspan(shard * second_count, second_count);
+  }
 
   const harness::RunPlan& plan;
   const Deployment& deployment;
@@ -61,6 +67,8 @@ struct HostState {
   SharedArray<std::atomic<TimePoint>> shard_times;
   SharedArray<harness::ShardProgress> progress;
   SharedArray<harness::OriginLedger> origin_ledger{1};
+  std::size_t second_count;
+  SharedArray<harness::RealTimes> thread_times;  // By shard and second.
 };
 
 }  // namespace fogrelay::swarm

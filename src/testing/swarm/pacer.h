@@ -10,7 +10,7 @@
 namespace fogrelay::swarm {
 
 // Sets host.paced_time until the end of the run. Call it after the launch is set. Throws
-// std::runtime_error if the clock stands still for a minute.
-void run_pacer(const HostState& host, const std::stop_token& stop_token);
+// std::runtime_error if the clock stands still for a minute. The result is empty except on host 0.
+harness::ClockHolds run_pacer(const HostState& host, const std::stop_token& stop_token);
 
 }  // namespace fogrelay::swarm

@@ -8,6 +8,7 @@
 
 #include "drivers/posix/event_loop.h"
 #include "testing/swarm/real_origin_backend.h"
+#include "testing/swarm/thread_timer.h"
 #include "testing/swarm/tunnel.h"
 
 namespace fogrelay::swarm {
@@ -90,6 +91,7 @@ class ServerProcess final : public Node {
     const TimePoint end =
         std::min(time + 1us, std::max(shard_.get_time(), shard_.get_next_event_time()) + max_slice);
     shard_.advance_to(end, time);
+    timer_.record_progress(shard_.get_time());
     backlog_ = time - end;
     if (backlog_ > 0us) shard_.wake_nodes(time);
     if (shard_.get_time() == host_.plan.get_end_time()) loop_.request_stop();
@@ -140,6 +142,7 @@ class ServerProcess final : public Node {
   const HostState& host_;
   harness::ShardIndex index_;
   RunClock clock_;
+  ThreadTimer timer_{host_, index_};
   // A server with a core count pays what the real program does; see harness::CpuBudget.
   bool charges_cpu_time_ = host_.plan.options.time_dilation > 1 &&
                            host_.plan.world.get_core_count(index_) == 0;

@@ -14,6 +14,7 @@
 #include "testing/swarm/real_origin_backend.h"
 #include "testing/swarm/server_process.h"
 #include "testing/swarm/swarm.h"
+#include "testing/swarm/thread_timer.h"
 
 namespace fogrelay::swarm {
 namespace {
@@ -117,11 +118,11 @@ void run_on_sockets(
   host.launch_time_us[0] = launch_time.time_since_epoch().count();
 
   const RunClock clock = host.wait_for_launch();
-  std::packaged_task<void(const std::stop_token&)> pacer_task{
+  std::packaged_task<harness::ClockHolds(const std::stop_token&)> pacer_task{
       std::bind_front(run_pacer, std::cref(host))};
-  std::future<void> pacer_result = pacer_task.get_future();
-  const std::jthread pacer =
-      clock.is_paced() ? std::jthread{std::move(pacer_task)} : std::jthread{};
+  std::future<harness::ClockHolds> pacer_result = pacer_task.get_future();
+  harness::ClockHolds clock_holds;
+  std::jthread pacer = clock.is_paced() ? std::jthread{std::move(pacer_task)} : std::jthread{};
   TimePoint exit_deadline = infinite_future;
   TimePoint progress_time = plan.to_harness_time(0s);
   while (!poll_children()) {
@@ -133,7 +134,7 @@ void run_on_sockets(
       progress_time += 1s;
     }
     if (pacer_result.valid() && pacer_result.wait_for(0s) == std::future_status::ready)
-      pacer_result.get();
+      clock_holds = pacer_result.get();
     if (now >= plan.get_end_time())
       exit_deadline = std::min(exit_deadline, posix::get_monotonic_time() + exit_timeout);
     if (posix::get_monotonic_time() > exit_deadline) {
@@ -141,8 +142,15 @@ void run_on_sockets(
                                            to_seconds(exit_timeout)));
     }
   }
+  pacer.request_stop();
+  if (clock.is_paced() && pacer_result.valid()) clock_holds = pacer_result.get();
   for (const harness::ShardIndex shard : shards) {
-    handle_result(shard, harness::read_shard_result(host.get_result_path(shard)));
+    harness::ShardResult result = harness::read_shard_result(host.get_result_path(shard));
+    if (shard == shards.front()) {
+      result.threads = collect_thread_times(host);
+      result.clock_holds = clock_holds;
+    }
+    handle_result(shard, result);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "drivers/posix/process_group.h"
 #include "testing/harness/run/heap.h"
 #include "testing/swarm/bundle_socket.h"
+#include "testing/swarm/thread_timer.h"
 #include "testing/swarm/tunnel.h"
 
 namespace fogrelay::swarm {
@@ -105,17 +106,19 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
   const RunClock clock = host.wait_for_launch(index, tunnel.get_socket().get_port());
   tunnel.set_addresses(host.get_shard_addresses());
 
+  ThreadTimer timer(host, index);
   Duration worst_lateness{};
   while (shard.get_time() < plan.get_end_time()) {
     const TimePoint start = shard.get_time();
     const TimePoint end = std::min(start + step, plan.get_end_time());
-    clock.sleep_until(end);
+    timer.measure_wait([&] { clock.sleep_until(end); });
     tunnel.receive_bundles(shard);
     const std::size_t packet_count = shard.advance_to(end);
     tunnel.get_socket().flush_bundles();
     // Every packet of the step counts with the lateness of the earliest possible one.
     const Duration lateness = clock.get_time() - start;
     host.shard_times[index] = end;
+    timer.record_progress(end, tunnel.get_socket().get_call_duration());
     shard.get_recorder().record_lateness(lateness, packet_count + 1);
     worst_lateness = std::max(worst_lateness, lateness);
     if (start.time_since_epoch() / 1s != end.time_since_epoch() / 1s) {

@@ -84,6 +84,7 @@ NodeHost::NodeHost(HostServices& services, NodeIndex node)
   if (!services.plan.world.is_server(node)) return;
   server_ = std::make_unique<ServerMachine>(services.plan, services.recorder, node,
                                             static_cast<Network&>(*this));
+  server_totals_ = std::make_unique<LinkTotals>();
   if (const double core_count = services.plan.world.get_core_count(node); core_count > 0)
     cpu_budget_ = std::make_unique<CpuBudget>(node_role_, core_count);
   if (node_role_ == Role::edge)
@@ -134,7 +135,7 @@ TimePoint NodeHost::read_socket_buffer(TimePoint now) {
     input_delay_ = now - datagram->arrival_time;
     if (cpu_budget_ && cpu_budget_->try_shed_datagram(now, datagram->source, datagram->bytes,
                                                       input_delay_, *role_)) {
-      counters_.count_packet(LinkOutcome::socket_overflow);
+      count_socket_overflow();
     } else {
       hand_over_datagram(now, services_.plan.world.find_node(datagram->source).value_or(node_),
                          datagram->source, datagram->bytes);
@@ -162,6 +163,19 @@ bool NodeHost::is_server_address(const Address& address) const {
 void NodeHost::collect_metrics(MetricSink& sink) const {
   role_->collect_metrics(sink);
   if (cpu_budget_) cpu_budget_->collect_metrics(sink);
+  if (!server_totals_) return;
+  sink.add_count("client_datagrams_total", {}, server_totals_->client_datagram_count);
+  sink.add_count("socket_overflow_total", {}, server_totals_->socket_overflow_count);
+  if (node_role_ == Role::edge) {
+    sink.add_metric("uplink_busy_seconds_total", {},
+                    8e-6 * static_cast<double>(server_totals_->sent_wire_size) /
+                        services_.plan.world.get_node(node_).rate_mbps);
+  }
+}
+
+void NodeHost::count_socket_overflow() {
+  counters_.count_packet(LinkOutcome::socket_overflow);
+  if (server_totals_) ++server_totals_->socket_overflow_count;
 }
 
 void NodeHost::update_cpu_quota(const FaultState& previous_faults) {
@@ -359,10 +373,12 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
   if (!link_.pass_firewall(envelope)) return record_loss(envelope, datagram, std::nullopt);
   Address source = services_.plan.world.get_address(envelope.source, envelope.source_port);
   source.transport = envelope.transport;
-  if (request_counts_ != nullptr && !services_.plan.world.is_server(envelope.source) &&
+  if (server_totals_ && !services_.plan.world.is_server(envelope.source) &&
       !is_webrtc_packet(source, datagram)) {
     const checker::RunTime time = services_.plan.to_run_time(envelope.time);
-    ++(*request_counts_)[std::chrono::floor<std::chrono::seconds>(time).count()];
+    ++server_totals_->client_datagram_count;
+    if (request_counts_ != nullptr)
+      ++(*request_counts_)[std::chrono::floor<std::chrono::seconds>(time).count()];
   }
   if (!faults_.is_paused && !try_postpone_input(envelope.time)) {
     return hand_over_datagram(envelope.time, envelope.source, source, datagram);
@@ -371,7 +387,7 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
   const bool has_priority = cpu_budget_ && cpu_budget_->has_priority(datagram);
   if (!has_priority &&
       socket_buffer_size_ >= (is_server ? server_socket_buffer_size : home_socket_buffer_size)) {
-    return counters_.count_packet(LinkOutcome::socket_overflow);
+    return count_socket_overflow();
   }
   socket_buffer_size_ += get_buffered_size(source, datagram.size());
   const auto position =
@@ -448,6 +464,7 @@ void NodeHost::transmit_datagram(const Address& destination, ByteView header, By
   if (cpu_budget_)
     cpu_budget_->charge_send(now_, destination, size, is_server_address(destination));
   recorder_.record_send(get_run_time(), remote_node, prefix, wire_size);
+  if (server_totals_) server_totals_->sent_wire_size += wire_size;
   if (cpu_quota_) cpu_quota_->charge_send(now_, wire_size);
   if (!remote_node) return counters_.count_packet(LinkOutcome::unroutable);
   std::optional<Envelope> envelope = link_.pass_uplink(

@@ -65,6 +65,11 @@ class NodeHost final : private Network, private PlayerOutput {
   void collect_metrics(MetricSink& sink) const;  // The node must be up.
 
  private:
+  struct LinkTotals {
+    std::uint64_t sent_wire_size = 0;
+    std::uint64_t client_datagram_count = 0;  // Without WebRTC's own.
+    std::uint64_t socket_overflow_count = 0;
+  };
   struct BufferedDatagram {
     Address source;
     Bytes bytes;
@@ -105,6 +110,7 @@ class NodeHost final : private Network, private PlayerOutput {
   [[nodiscard]] TimePoint read_socket_buffer(TimePoint now);
   [[nodiscard]] std::size_t get_buffered_size(const Address& source, std::size_t size) const;
   [[nodiscard]] bool is_server_address(const Address& address) const;
+  void count_socket_overflow();
   void update_cpu_quota(const FaultState& previous_faults);
   void transmit_datagram(const Address& destination, ByteView header, ByteView payload,
                          bool uses_alternate_port);
@@ -156,7 +162,8 @@ class NodeHost final : private Network, private PlayerOutput {
   Duration input_delay_{};                 // Of the buffered datagram that the role is handling.
   std::unique_ptr<CpuQuota> cpu_quota_;    // Null without a cpu_limit.
   std::unique_ptr<CpuBudget> cpu_budget_;  // Null without a core count.
-  Histogram* request_counts_ = nullptr;    // Of an edge; see edge_request_key.
+  std::unique_ptr<LinkTotals> server_totals_;  // Null for a fog node or a player.
+  Histogram* request_counts_ = nullptr;        // Of an edge; see edge_request_key.
   std::vector<std::function<void(Node&, TimePoint)>> postponed_calls_;
 };
 

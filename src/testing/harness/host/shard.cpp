@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "roles/scheduler/reputation.h"
+#include "testing/harness/run/load_report.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -245,6 +246,7 @@ void Shard::sample_nodes() {
     collect_metrics(second);
   for (const NodeHost& host : hosts_) {
     if (!plan_.world.is_server(host.get_node())) break;
+    if (second >= 0) sample_server(second, host);
     if (const auto* scheduler = dynamic_cast<const scheduler::Scheduler*>(host.get_role())) {
       for (const std::uint64_t id : scheduler->get_reputation().get_banned_nodes())
         result_.banned_node_ids.insert(id);
@@ -258,6 +260,17 @@ void Shard::sample_nodes() {
   progress_.admitted_count = progress.admitted_count;
   progress_.played_count = progress.played_count;
   progress_.skipped_count = progress.skipped_count;
+}
+
+void Shard::sample_server(std::int64_t second, const NodeHost& host) {
+  const NodeIndex node = host.get_node();
+  const Role role = plan_.world.get_node(node).role;
+  if (host.get_role() == nullptr || role == Role::origin) return;
+  Totals& totals = result_.server_samples[second][fmt::format("{}-{}", get_role_name(role),
+                                                              plan_.world.get_role_index(node))];
+  TotalsSink sink(totals);
+  host.collect_metrics(sink);
+  std::erase_if(totals, [](const auto& entry) { return !is_server_load_metric(entry.first); });
 }
 
 void Shard::check_readiness() {

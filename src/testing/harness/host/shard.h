@@ -78,6 +78,7 @@ class Shard {
   void run_node(std::size_t index, std::span<Packet> packets, TimePoint end);
   void deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint end);
   void sample_nodes();
+  void sample_server(std::int64_t second, const NodeHost& host);
   void check_readiness();
   void collect_metrics(std::int64_t second);
 

@@ -9,6 +9,7 @@
 #include "testing/checker/recorder.h"
 #include "testing/harness/host/role_factory.h"
 #include "testing/harness/run/control_plane_report.h"
+#include "testing/harness/run/load_report.h"
 #include "testing/harness/run/request_report.h"
 
 namespace fogrelay::harness {
@@ -19,6 +20,12 @@ using NodeIdSet = std::set<std::uint64_t>;
 
 void add_totals(Totals& sums, const Totals& totals) {
   for (const auto& [name, value] : totals) sums[name] += value;
+}
+
+void add_series(MetricSeries& sums, const MetricSeries& series) {
+  for (const auto& [second, sources] : series) {
+    for (const auto& [source, totals] : sources) add_totals(sums[second][source], totals);
+  }
 }
 
 void append_totals(Json& object, const Totals& totals) {
@@ -69,9 +76,10 @@ void ResultMerger::add_result(const ShardResult& result) {
   for (const auto& [name, histogram] : result.histograms) {
     for (const auto& [value, count] : histogram) total_.histograms[name][value] += count;
   }
-  for (const auto& [second, sources] : result.metrics) {
-    for (const auto& [source, totals] : sources) add_totals(total_.metrics[second][source], totals);
-  }
+  add_series(total_.metrics, result.metrics);
+  add_series(total_.server_samples, result.server_samples);
+  total_.threads.insert(total_.threads.end(), result.threads.begin(), result.threads.end());
+  total_.clock_holds.insert(result.clock_holds.begin(), result.clock_holds.end());
   total_.banned_node_ids.insert(result.banned_node_ids.begin(), result.banned_node_ids.end());
   total_.demoted_node_ids.insert(result.demoted_node_ids.begin(), result.demoted_node_ids.end());
 }
@@ -87,8 +95,11 @@ checker::Report ResultMerger::build_report() {
   Json document = Json::parse(report.json);
   document["edge"]["requests_per_viewer_s"] = describe_edge_requests(
       total_.histograms[std::string{edge_request_key}], document["timeline"]);
-  if (plan_.options.mode == RunMode::sockets)
+  add_server_loads(total_.server_samples, document);
+  if (plan_.options.mode == RunMode::sockets) {
     document["time_dilation"] = plan_.options.time_dilation;
+    document["hosts"] = describe_hosts(std::move(total_.threads), total_.clock_holds);
+  }
   document["settings"] = plan_.options.setting_assignments;
   document["fog_quality"] = describe_fog_quality(plan_, total_);
   append_totals(document["harness"], total_.counters);

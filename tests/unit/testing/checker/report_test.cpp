@@ -27,7 +27,8 @@ TEST_F(ReportTest, ComputesEachFigureOfAFaultlessRun) {
                 "worst_window_p99_without_slow_lines":0})"_json);
   EXPECT_EQ(json["join_ms"], R"({"answer_p99":50,"wait_p99":50,"first_play_p99":250})"_json);
   EXPECT_EQ(json["groups"],
-            R"([{"offered":2,"admitted":2,"carried":2,"on_time_fraction":1,"gap_ms_p99":0}])"_json);
+            R"([{"offered":2,"admitted":2,"carried":2,"on_time_fraction":1,"gap_ms_p99":0,
+      "skip_free_fraction":1}])"_json);
   EXPECT_EQ(json["chunks"]["due"], 198 + 147);
   EXPECT_EQ(json["edge"]["peak_utilization"], 0.25);
   EXPECT_DOUBLE_EQ(json["edge"]["egress_share"], 250'000.0 / ((198 + 157) * chunk_size));
@@ -36,7 +37,7 @@ TEST_F(ReportTest, ComputesEachFigureOfAFaultlessRun) {
   EXPECT_EQ(json["timeline"].size(), 20);
   EXPECT_EQ(json["timeline"][1], R"({"t_s":1,"playing":1,"carried":1,"on_time_fraction":1,
       "p99_ms":200,"edge_mbps":2,"fog_mbps":6,"admitted":1,"waiting":0,"due":10,"skips":0,
-      "p50_ms":200})"_json);
+      "p50_ms":200,"skip_free_fraction":1,"borrowed_fraction":1})"_json);
 }
 
 TEST_F(ReportTest, IsIndependentOfTheSharding) {
