@@ -91,9 +91,19 @@ table is free.
 
 ## Port 443
 
-`edge_port = 443` moves UDP and TCP together, because a site has one edge address on the wire. It is not the default: it would
-close existing deployments' firewalls to viewers, and a site's machine may run a web server. The better design is a second TCP
-listener that a page tries after the first, and an overflow URL from the web site for viewers who reach no edge.
+| Option | Verdict |
+|---|---|
+| `edge_port = 443`, which moved UDP and TCP together | Built first, and only as an option. As a default it would close existing firewalls to viewers, and lose UDP on networks that block QUIC |
+| A second address in the site list | Not built. Fog nodes and UDP would rotate through it too |
+| A second TCP listener, and the setting `edge_web_port` | Chosen. `fogrelay configure` sets it to 443 |
+
+`TcpPortSelector` sits between the player and its driver, so one class serves `fogrelay play`, both libraries, pages and Node.js.
+It tries 443 first, because a network that filters ports is more likely than one that intercepts only 443. After 0.5 s without
+an answer it sends to both ports, and the first answer decides. An edge whose port is taken logs that and carries on, since an
+upgrade must not stop a site that also runs a web server.
+
+`test_web_port.py` deploys with the defaults. A native player, Chromium and Firefox play with only ports 80 and 443, and with all
+ports but 443. A native player's frames on 443 are not TLS, so a proxy that requires TLS there still blocks it.
 
 ## Not done
 

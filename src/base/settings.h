@@ -9,6 +9,8 @@
 
 namespace fogrelay::inline base {
 
+inline constexpr std::uint16_t https_port = 443;
+
 // Which fog nodes and players share a scheduler.
 enum class PoolPolicy : std::uint8_t {
   local,   // Those of one site.
@@ -55,6 +57,10 @@ struct Settings {
   // because most viewers then skip if a third of the fog nodes fail. Use it where delay matters
   // more than that. See journal/step-down.md.
   bool low_delay = false;
+
+  // A further TCP port of all edges, or 0. `fogrelay configure` sets 443. It is 0 here because it
+  // needs an IP address for each edge. See journal/irregular-networks.md.
+  std::uint16_t edge_web_port = 0;
 
   // Admission.
   double fog_loss_reserve = 0.05;

@@ -247,13 +247,14 @@ def test_failed_configure_is_not_deployed_and_its_advice_is_kept(deployment):
     assert "set-sites" in deployment.run_configure().stdout
 
 
-def test_edges_can_listen_on_port_443(deployment):
+def test_web_port_is_443_unless_the_settings_close_it(deployment):
+    def read_settings():
+        return tomllib.loads((deployment.cluster / "cluster.toml").read_text())["settings"]
+
     deployment.run_configure()
-    path = deployment.directory / "deployment.toml"
-    path.write_text("edge_port = 443\n" + path.read_text())
-    assert "set-sites" in run_fogrelay("configure", path, "--output-dir", deployment.cluster).stdout
-    sites = tomllib.loads((deployment.cluster / "cluster.toml").read_text())["sites"]
-    assert [site["edge"] for site in sites] == [f"{ip}:443" for ip in SITE_IPS]
+    assert read_settings()["edge_web_port"] == "443"
+    deployment.deploy_machines(text="[settings]\nedge_web_port = 0\n")
+    assert "edge_web_port" not in read_settings()
 
 
 def test_only_edges_get_the_overflow_url(deployment):

@@ -82,7 +82,7 @@ def test_a_browser_needs_no_dtls_cookie_and_answers_the_sctp_init_of_a_node(
     cluster = start_servers("--site-count", 1)
     (edge,) = cluster.get_members("edge")
     home = internet.add_home()
-    home.add_rule("forward", f"tcp dport {get_udp_address(edge)[1]} drop")
+    home.add_rule("forward", f"tcp dport {{ 443, {get_udp_address(edge)[1]} }} drop")
     # The browser's INIT is the application data (type 23) with the record number 1. Its
     # retransmissions have the same size.
     home.router.run_script("nft 'add set inet router sizes { typeof udp length; flags dynamic; }'")

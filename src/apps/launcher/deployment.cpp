@@ -56,12 +56,6 @@ Deployment read_deployment(const ConfigTable& table) {
   if (const std::optional<ConfigTable> tokens = table.find_table("viewer_tokens")) {
     deployment.login_key_source = read_login_key_source(*tokens);
   }
-  if (const std::optional<std::int64_t> port = table.find_integer("edge_port", 1, UINT16_MAX)) {
-    if (*port != 443 && *port != deployment.edge_port) {
-      table.reject_value("edge_port", "expected 7001 or 443");
-    }
-    deployment.edge_port = static_cast<std::uint16_t>(*port);
-  }
   std::set<Address> origin_ips;
   for (const ConfigTable& origin : table.get_tables("origins")) {
     deployment.origins.push_back(read_machine(origin, origin_ips));

@@ -29,10 +29,9 @@ enum class LoginKeySource : std::uint8_t {
 struct Deployment {
   std::vector<Machine> origins;
   std::vector<DeployedSite> sites;
-  std::uint16_t edge_port = 7001;
   std::vector<Machine> packagers;
   std::optional<Machine> enrolment;
-  Settings settings;
+  Settings settings{.edge_web_port = https_port};
   // TOML to pass on to the roles' files.
   std::string origin_text;
   std::string edge_text;

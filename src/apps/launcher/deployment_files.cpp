@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 using config_file::ConfigTable;
 
 constexpr std::uint16_t origin_port = 7000;
+constexpr std::uint16_t edge_port = 7001;
 constexpr std::uint16_t scheduler_port = 7002;
 constexpr std::uint16_t first_admin_port = 7100;  // Origin, edge and scheduler, in that order.
 constexpr std::uint16_t packager_admin_port = 7103;
@@ -253,7 +254,7 @@ class DeploymentWriter {
         std::ranges::minmax_element(deployment_.sites, {}, &DeployedSite::egress_mbps);
     for (const auto& [id, machine, egress_mbps, parent_id, scheduler_weight] : deployment_.sites) {
       text += fmt::format("[[sites]]\nid = {0}\nedge = \"{1}:{2}\"\nscheduler = \"{1}:{3}\"\n", id,
-                          machine.host, deployment_.edge_port, scheduler_port);
+                          machine.host, edge_port, scheduler_port);
       if (parent_id) text += fmt::format("parent_id = {}\n", *parent_id);
       if (min_site->egress_mbps != max_site->egress_mbps)
         text += fmt::format("edge_weight = {:.0f}\n", egress_mbps);

@@ -13,9 +13,11 @@
 #include "apps/server/server_config.h"
 #include "base/address_scope.h"
 #include "drivers/posix/service.h"
+#include "drivers/posix/tcp_transport.h"
 #include "drivers/posix/text_file.h"
 #include "media/cmaf_ingest/push_url.h"
 #include "media/ingest/source_url.h"
+#include "policy/prefix_table.h"
 
 namespace fogrelay::launcher {
 namespace {
@@ -100,6 +102,19 @@ void print_summary(const LocalClusterOptions& options, const ClusterLayout& layo
   std::fflush(stdout);
 }
 
+// As in a deployment, if the only edge is reachable from other machines and can bind the port.
+std::uint16_t select_web_port(const LocalClusterOptions& options) {
+  const std::optional<Address> host = parse_ip_address(options.host);
+  if (options.site_count != 1 || !host || is_loopback_address(*host) || is_wildcard_address(*host))
+    return 0;
+  try {
+    posix::TcpTransport{0}.start_listening({host->ip, https_port});
+  } catch (const std::system_error&) {
+    return 0;
+  }
+  return https_port;
+}
+
 }  // namespace
 
 void run_local_cluster(LocalClusterOptions options) {
@@ -108,7 +123,7 @@ void run_local_cluster(LocalClusterOptions options) {
   if (!options.input_passphrase_path.empty()) {
     options.input_passphrase_path = std::filesystem::absolute(options.input_passphrase_path);
   }
-  Settings settings;
+  Settings settings{.edge_web_port = select_web_port(options)};
   for (const std::string& assignment : options.setting_assignments) {
     config_file::apply_setting_assignment(settings, assignment);
   }

@@ -37,6 +37,21 @@ std::string get_secret_key(const config_file::ConfigTable& table, const std::str
   return table.has_key(key) ? key : key + "_file";
 }
 
+// On the web port, a player can tell edges apart only by their IP addresses.
+std::uint16_t read_web_port(const config_file::ConfigTable& table, const ClusterInfo& cluster,
+                            const Site& site) {
+  const auto get_host = [](const Site& entry) {
+    const std::string text =
+        entry.edge_hosts.empty() ? format_address(entry.edge) : entry.edge_hosts.front();
+    return text.substr(0, text.rfind(':'));
+  };
+  const std::uint16_t port = cluster.settings.edge_web_port;
+  if (port != 0 && std::ranges::count(cluster.sites, get_host(site), get_host) > 1) {
+    table.reject_value("site_id", "another edge has the same host, so edge_web_port must be 0");
+  }
+  return port;
+}
+
 [[nodiscard]] KeySource read_server_keys(const config_file::ConfigTable& table,
                                          const std::vector<std::string>& assignments,
                                          ServerConfig& config, bool is_origin = false) {
@@ -272,6 +287,7 @@ EdgeFile read_edge_config(const config_file::ConfigTable& table,
                                                               send_thread_rate.bits_per_second));
   loop_options.is_client_packet = is_client_packet;
   if (loop_options.max_tcp_connection_count > 0) loop_options.tcp_mode = posix::TcpMode::listen;
+  loop_options.web_port = read_web_port(table, *config.cluster, site);
   loop_options.create_stream_filter = websocket::create_filter_factory(
       read_tls_context(table, "websocket_tls", /*verifies_peer=*/false));
   loop_options.get_backlog_tolerance = get_backlog_tolerance;

@@ -281,6 +281,18 @@ class EventLoop::Implementation final : public Network {
         format_address(get_local_address()), size, limit_name, requested_size));
   }
 
+  // Another program may hold the port. Players then use the other one.
+  void open_web_port(std::uint16_t port) {
+    if (port == 0 || port == get_local_address().port) return;
+    try {
+      tcp_->start_listening({get_local_address().ip, port});
+    } catch (const std::system_error& error) {
+      log_warning(fmt::format(
+          "edge_web_port = {} is unavailable, so viewers with only web ports cannot connect: {}",
+          port, error.what()));
+    }
+  }
+
   void bind_sockets(const EventLoopOptions& options) {
     // A free UDP port may be in use for TCP.
     for (int attempt_count = options.bind_address.port == 0 ? 16 : 1;;) {
@@ -292,6 +304,7 @@ class EventLoop::Implementation final : public Network {
         if (--attempt_count == 0) throw;
       }
     }
+    if (options.tcp_mode == TcpMode::listen) open_web_port(options.web_port);
     if (options.bind_address.port != 0) {
       check_buffer_size(SO_RCVBUF, options.socket_options.receive_buffer_size, "rmem_max");
       check_buffer_size(SO_SNDBUF, options.socket_options.send_buffer_size, "wmem_max");

@@ -40,6 +40,8 @@ struct EventLoopOptions {
   TcpMode tcp_mode = TcpMode::disabled;
   std::size_t max_tcp_connection_count = 4096;
   StreamFilterFactory create_stream_filter;  // Optional, with TcpMode::listen.
+  // With TcpMode::listen: a further TCP port, or 0. If it cannot be bound, the loop logs that.
+  std::uint16_t web_port = 0;
   // Schedulers: the port for Network::send_from_alternate_port. 0 selects a free one.
   std::optional<std::uint16_t> alternate_port;
   // Further threads that make UDP send calls; see ParallelSender. They raise the rate that one node

@@ -39,8 +39,8 @@ void TcpTransport::start_listening(Address address) {
   bind_socket(listener.get_value(), address);
   check_system_call(listen(listener.get_value(), SOMAXCONN),
                     "cannot listen on TCP " + format_address(address));
-  listener_ = std::move(listener);
-  watch_listener();
+  listeners_.push_back(std::move(listener));
+  watch_listeners();
 }
 
 void TcpTransport::accept_protocols(StreamFilterFactory create_filter,
@@ -52,8 +52,9 @@ void TcpTransport::accept_protocols(StreamFilterFactory create_filter,
   update_epoll(get_descriptor(), EPOLL_CTL_ADD, filter_tasks_->get_descriptor(), EPOLLIN, this);
 }
 
-void TcpTransport::watch_listener() {
-  update_epoll(get_descriptor(), EPOLL_CTL_ADD, listener_.get_value(), EPOLLIN, nullptr);
+void TcpTransport::watch_listeners() {
+  for (const FileDescriptor& listener : listeners_)
+    update_epoll(get_descriptor(), EPOLL_CTL_ADD, listener.get_value(), EPOLLIN, nullptr);
 }
 
 void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_datagram) {
@@ -80,7 +81,9 @@ void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_da
     }
   }
   // These may remove connections to which `events` point.
-  if (has_new_connections) accept_connections(now);
+  if (has_new_connections) {
+    for (const FileDescriptor& listener : listeners_) accept_connections(now, listener.get_value());
+  }
   if (has_filter_tasks) resume_filters(now, handle_datagram);
 }
 
@@ -93,16 +96,16 @@ void TcpTransport::resume_filters(TimePoint now, const DatagramHandler& handle_d
   }
 }
 
-void TcpTransport::accept_connections(TimePoint now) {
+void TcpTransport::accept_connections(TimePoint now, int listener) {
   constexpr int max_accept_count = 64;
   for (int count = 0; count < max_accept_count; ++count) {
     SocketAddress source{};
     socklen_t size = sizeof(source);
-    FileDescriptor descriptor{accept4(listener_.get_value(), &source.generic, &size, socket_flags)};
+    FileDescriptor descriptor{accept4(listener, &source.generic, &size, socket_flags)};
     if (!descriptor.is_open()) {
       // Without a free descriptor the listener stays readable. close_idle_connections resumes it.
       if (errno == EMFILE || errno == ENFILE) {
-        update_epoll(get_descriptor(), EPOLL_CTL_DEL, listener_.get_value(), 0, nullptr);
+        update_epoll(get_descriptor(), EPOLL_CTL_DEL, listener, 0, nullptr);
       }
       return;
     }
@@ -136,7 +139,7 @@ TcpTransport::Connection* TcpTransport::add_connection(TimePoint now, const Addr
   connection.address = address;
   connection.descriptor = std::move(descriptor);
   connection.expiry_time = now + first_frame_timeout;
-  if (listener_.is_open())
+  if (!listeners_.empty())
     connection.unserved_position = unserved_addresses_.insert(unserved_addresses_.end(), address);
   const int value = connection.descriptor.get_value();
   set_socket_option(value, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -247,7 +250,7 @@ void TcpTransport::queue_datagram(TimePoint now, const Address& destination, Byt
   Connection* connection = nullptr;
   if (const auto entry = connections_.find(destination); entry != connections_.end()) {
     connection = &entry->second;
-  } else if (!listener_.is_open()) {
+  } else if (listeners_.empty()) {
     connection = open_connection(now, destination);
   }
   const std::size_t size = header.size() + payload.size();
@@ -289,7 +292,7 @@ void TcpTransport::close_idle_connections(TimePoint now) {
     if (connection.expiry_time <= now) idle_addresses.push_back(address);
   }
   for (const Address& address : idle_addresses) remove_connection(address);
-  if (listener_.is_open()) watch_listener();
+  watch_listeners();
 }
 
 }  // namespace fogrelay::posix

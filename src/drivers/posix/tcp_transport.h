@@ -26,7 +26,8 @@ class TcpTransport {
   // the count is free. At that count, a listener closes the oldest connection without a channel.
   explicit TcpTransport(std::size_t max_connection_count);
 
-  // Accepts connections on `address` and opens none. Throws std::system_error.
+  // Accepts connections on `address` and the addresses of earlier calls, and opens none. Throws
+  // std::system_error.
   void start_listening(Address address);
   // Accepts other protocols too. A connection is closed if `reserve_upload` refuses the size of one
   // of its filter's replies.
@@ -63,7 +64,7 @@ class TcpTransport {
     bool is_blocked = false;  // EPOLLOUT is requested.
   };
 
-  void accept_connections(TimePoint now);
+  void accept_connections(TimePoint now, int listener);
   Connection* open_connection(TimePoint now, const Address& destination);
   Connection* add_connection(TimePoint now, const Address& address, FileDescriptor descriptor);
   void remove_connection(Address address);
@@ -78,14 +79,14 @@ class TcpTransport {
                              const DatagramHandler& handle_datagram);
   bool filter_input(Connection& connection, ByteView bytes);
   bool write_frames(Connection& connection);
-  void watch_listener();
+  void watch_listeners();
   void resume_filters(TimePoint now, const DatagramHandler& handle_datagram);
 
   std::size_t max_connection_count_;
   StreamFilterFactory create_filter_;
   std::function<bool(std::size_t)> reserve_upload_;
   FileDescriptor epoll_;
-  FileDescriptor listener_;
+  std::vector<FileDescriptor> listeners_;
   std::unordered_map<Address, Connection> connections_;
   std::unordered_map<Address, SourceCounts> connection_counts_;  // By IP address or prefix.
   // Accepted connections that have carried no PacketType::sealed_reply, the oldest first.

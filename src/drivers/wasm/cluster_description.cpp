@@ -113,12 +113,14 @@ std::vector<Address> ClusterDescription::find_addresses(const std::string& host_
 
 std::string ClusterDescription::find_host_port(const Address& edge,
                                                std::span<const Site> sites) const {
+  const auto is_edge = [&](const Address& address) {
+    return address.ip == edge.ip &&
+           (address.port == edge.port || edge.port == cluster.settings.edge_web_port);
+  };
   for (const Site& site : sites) {
     for (const std::string& host_port : site.edge_hosts) {
-      if (!parse_address(host_port) &&
-          std::ranges::count(find_addresses(host_port), Address{edge.ip, edge.port}) > 0) {
-        return host_port;
-      }
+      if (!parse_address(host_port) && std::ranges::any_of(find_addresses(host_port), is_edge))
+        return fmt::format("{}:{}", host_port.substr(0, host_port.rfind(':')), edge.port);
     }
   }
   return format_address(edge);

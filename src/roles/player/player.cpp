@@ -3,6 +3,7 @@
 #include "base/input_deferral.h"
 #include "roles/player/delivery_metrics.h"
 #include "roles/player/edges/edge_client.h"
+#include "roles/player/edges/tcp_port_selector.h"
 #include "roles/player/edges/transport_selector.h"
 #include "roles/player/fog/scheduler_client.h"
 #include "roles/player/match_end.h"
@@ -42,16 +43,17 @@ class PlayerImpl final : public Session {
       : config_(std::move(config)),
         hooks_(std::move(hooks)),
         settings_(config_.cluster->settings),
+        network_(network, settings_.edge_web_port, now),
         output_(context.output),
         random_(config_.random_seed),
         sites_(*config_.cluster, config_.ranking_key.value_or(random_.generate_integer()),
                config_.location, config_.resolve_address),
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_,
                   config_.cluster->origin_public_key),
-        timeline_(*config_.cluster, hooks_, network, random_, context.log),
-        edges_(sites_.get_sites(SiteService::edge), identity_, network, lease_, timeline_),
-        schedulers_(config_, sites_, identity_, network, random_, fog_),
-        transport_(settings_, network, random_, client_, now),
+        timeline_(*config_.cluster, hooks_, network_, random_, context.log),
+        edges_(sites_.get_sites(SiteService::edge), identity_, network_, lease_, timeline_),
+        schedulers_(config_, sites_, identity_, network_, random_, fog_),
+        transport_(settings_, network_, random_, client_, now),
         next_timeout_(now),
         tick_time_(now) {
     hooks_.trusted_keys = &identity_.keys;
@@ -59,6 +61,12 @@ class PlayerImpl final : public Session {
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    network_.set_time(now);
+    if (const std::optional<Address> peer = network_.translate_source(source))
+      dispatch_datagram(now, *peer, datagram);
+  }
+
+  void dispatch_datagram(TimePoint now, const Address& source, ByteView datagram) {
     if (is_stopped_ || transport_.handle_datagram(now, source, datagram)) return;
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet) {
@@ -88,6 +96,7 @@ class PlayerImpl final : public Session {
   }
 
   void handle_timeout(TimePoint now) override {
+    network_.set_time(now);
     if (now < next_timeout_ || stop_if_denied(now)) return;
     if (client_.end_expired_session(now, std::exchange(tick_time_, now))) restart_join(now);
     can_defer_tick_ = false;
@@ -436,6 +445,7 @@ class PlayerImpl final : public Session {
   PlayerConfig config_;
   PlayerHooks hooks_;
   const Settings& settings_;
+  TcpPortSelector network_;
   PlayerOutput& output_;
   Random random_;
   SiteSelector sites_;

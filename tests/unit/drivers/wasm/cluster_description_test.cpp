@@ -60,6 +60,14 @@ TEST(ClusterDescriptionTest, ResolvesAHostNameAndFindsItAgainForAWebSocket) {
       "[2001:db8::1]:1");
 }
 
+TEST(ClusterDescriptionTest, NamesAnEdgeOnTheWebPort) {
+  ClusterDescription description = create_description();
+  description.cluster.settings.edge_web_port = 443;
+  EXPECT_EQ(
+      description.find_host_port({named_edge.ip, 443, Transport::tcp}, description.cluster.sites),
+      "edge.example.com:443");
+}
+
 TEST(ClusterDescriptionTest, NamesARenamedEdgeAsTheCurrentSiteListDoes) {
   ClusterDescription description = create_description();
   description.addresses["site.example.com:7000"] = {named_edge};
