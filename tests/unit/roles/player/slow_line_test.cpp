@@ -184,6 +184,37 @@ TEST(SlowLineTest, PolicerAboveTheNextRenditionCausesNoSkip) {
   EXPECT_EQ(skipped_count, 0);
 }
 
+// journal/request-budget.md
+TEST(SlowLineTest, OpenBugPolicerBelowHalfOfTheRenditionCausesNoSkip) {
+  int skipped_count = 0;
+  for (int trial = 0; trial < 10; ++trial) {
+    SmallCluster cluster = make_ladder_cluster(50, 24);
+    TestNode& player = cluster.add_player();
+    cluster.run_for(3s + trial * 111ms);
+    player.downlink = TokenBucket{Bitrate::from_mbps(1.8).get_bytes_per_second(), 16'000};
+    cluster.run_for(7s);
+    EXPECT_THAT(player.renditions, Contains(Pair(testing::_, slow_downlink))) << trial;
+    skipped_count += player.skipped_count;
+  }
+  RecordProperty("skipped_count", skipped_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
+
+// journal/stream-index.md. Which join times fail changes with every change of a role.
+TEST(SlowLineTest, OpenBugPolicerBelowTheOnlyRenditionIsReportedWithin15Seconds) {
+  bool is_reported = true;
+  for (int trial = 0; is_reported && trial < 100; ++trial) {
+    SmallCluster cluster{{}, 40, 0};
+    cluster.add_player();
+    cluster.run_for(trial * 111ms);
+    TestNode& player = cluster.add_player();
+    player.downlink = TokenBucket{Bitrate::from_mbps(3.5).get_bytes_per_second(), 30'000};
+    cluster.run_for(15s);
+    is_reported = player.notices.contains(PlayerNotice::downlink_too_slow);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+}
+
 // Limits the lines of four players on an idle cluster to 960 kbps. Returns true if `predicate`
 // holds for a player in any of 100 trials, so that the result does not depend on one trial's
 // timing.
