@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <span>
 
@@ -64,6 +65,33 @@ class AdmissionChecker {
     return session != nullptr && session->admission_time.value_or(never) > acceptance.time
                ? session
                : nullptr;
+  }
+
+  // Those of find_acceptances that no violation has named yet. An edge's must be joins.
+  [[nodiscard]] std::vector<const Acceptance*> list_unreported(NodeIndex server, Period period) {
+    const std::span<const Acceptance> acceptances = find_acceptances(server, period);
+    if (acceptances.empty()) return {};
+    const auto [entry, is_new] = candidates_.try_emplace(server);
+    std::set<const Acceptance*>& candidates = entry->second;
+    if (is_new) {
+      for (const Acceptance& acceptance : find_acceptances(server, {-never, never})) {
+        if (description_.nodes[server].role != Role::edge ||
+            find_joining_session(acceptance) != nullptr) {
+          candidates.insert(candidates.end(), &acceptance);
+        }
+      }
+    }
+    return {candidates.lower_bound(&acceptances.front()),
+            candidates.upper_bound(&acceptances.back())};
+  }
+
+  // Those that start after period.start, and by period.end.
+  [[nodiscard]] std::span<const QueuePeriod> find_queue_periods(NodeIndex edge,
+                                                                Period period) const {
+    const auto first =
+        std::ranges::lower_bound(record_.queue_periods, QueuePeriod{edge, period.start + 1us});
+    return {first, std::lower_bound(first, record_.queue_periods.end(),
+                                    QueuePeriod{edge, period.end + 1us})};
   }
 
   // Judges each part of `period` that lies between two impairments and exceeds answer_timeout.
@@ -183,13 +211,13 @@ class AdmissionChecker {
   void check_freed_room(const Withdrawal& withdrawal, bool is_edge, RunTime restore_time) {
     const Duration margin = description_.playout_deadline;
     const Period shortage{withdrawal.time, restore_time - margin};
-    for (const Acceptance& acceptance : find_acceptances(withdrawal.server, shortage)) {
+    for (const Acceptance* entry : list_unreported(withdrawal.server, shortage)) {
+      const Acceptance& acceptance = *entry;
       const SessionRecord* session = find_session(acceptance.player, acceptance.time);
-      const bool is_join =
-          is_edge ? find_joining_session(acceptance) != nullptr
-                  : session != nullptr && session->admission_time > withdrawal.stop_time + margin;
-      if (is_join && !has_expired(withdrawal.player, {withdrawal.time, acceptance.time}) &&
-          reported_acceptances_.insert(&acceptance).second) {
+      if (has_expired(withdrawal.player, {withdrawal.time, acceptance.time})) break;
+      if (is_edge ||
+          (session != nullptr && session->admission_time > withdrawal.stop_time + margin)) {
+        candidates_[withdrawal.server].erase(entry);
         add_violation(
             "join_took_withdrawn_room", acceptance.time, withdrawal.server,
             fmt::format("player {} joined while player {} lacked what it lost at {:.3f} s",
@@ -211,10 +239,8 @@ class AdmissionChecker {
   [[nodiscard]] bool is_repeated(const Acceptance& acceptance, RunTime time) const {
     const auto is_in_force = [&](const Acceptance& first) {
       return first.player == acceptance.player && first.player_id == acceptance.player_id &&
-             std::ranges::none_of(record_.queue_periods, [&](const QueuePeriod& period) {
-               return period.edge == first.server && period.player == first.player &&
-                      first.time < period.start && period.start <= acceptance.time;
-             });
+             std::ranges::count(find_queue_periods(first.server, {first.time, acceptance.time}),
+                                first.player, &QueuePeriod::player) == 0;
     };
     return std::ranges::any_of(
         find_acceptances(acceptance.server, {time - player_silence_timeout, time}), is_in_force);
@@ -224,10 +250,10 @@ class AdmissionChecker {
     const SessionRecord* waiting = find_session(period.player, period.end);
     if (waiting == nullptr || !waiting->is_rejoin) return;
     const RunTime end = std::min(period.end, waiting->admission_time.value_or(waiting->end_time));
-    for (const Acceptance& acceptance : find_acceptances(period.edge, {period.start, end})) {
-      const SessionRecord* session = find_joining_session(acceptance);
-      if (session != nullptr && !session->is_rejoin && !is_repeated(acceptance, period.start) &&
-          reported_acceptances_.insert(&acceptance).second) {
+    for (const Acceptance* entry : list_unreported(period.edge, {period.start, end})) {
+      const Acceptance& acceptance = *entry;
+      if (!find_joining_session(acceptance)->is_rejoin && !is_repeated(acceptance, period.start)) {
+        candidates_[period.edge].erase(entry);
         add_violation("returning_player_overtaken", acceptance.time, period.edge,
                       fmt::format("player {} joined while player {} waited to rejoin",
                                   acceptance.player, period.player));
@@ -238,7 +264,7 @@ class AdmissionChecker {
   const RunDescription& description_;
   Record& record_;
   ControlHistory controls_;
-  std::set<const Acceptance*> reported_acceptances_;
+  std::map<NodeIndex, std::set<const Acceptance*>> candidates_;  // By server; see list_unreported.
 };
 
 }  // namespace

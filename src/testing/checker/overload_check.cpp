@@ -24,8 +24,7 @@ using IntervalSet = boost::icl::interval_set<std::size_t>;
 using LackingRates = std::map<std::size_t, double>;
 
 struct EdgeHistory {
-  std::vector<bool> is_overloaded;                // By load interval.
-  std::map<NodeIndex, IntervalSet> served_times;  // By player. Empty if it is never saturated.
+  std::vector<bool> is_overloaded;  // By load interval.
 };
 
 class OverloadChecker {
@@ -34,14 +33,15 @@ class OverloadChecker {
       : description_(description),
         record_(record),
         interval_count_(record.seconds.size() * load_intervals_per_second),
-        acceptances_by_player_(record.acceptances) {
-    std::ranges::stable_sort(acceptances_by_player_, {}, &Acceptance::player);
-    for (const SessionRecord& session : record.sessions) add_session(session);
+        lacking_rates_(interval_count_) {
     for (const EdgeLoad& load : record.edge_loads) {
       EdgeHistory history = create_history(load);
       if (std::ranges::any_of(history.is_overloaded, std::identity{}))
         overloaded_edges_.emplace(load.edge, std::move(history));
     }
+    if (overloaded_edges_.empty()) return;
+    acceptances_by_player_ = record.acceptances;
+    std::ranges::stable_sort(acceptances_by_player_, {}, &Acceptance::player);
   }
 
   void check_session(const SessionRecord& session) {
@@ -62,24 +62,40 @@ class OverloadChecker {
     return IntervalSet::interval_type::right_open(get_index(start), get_index(end));
   }
 
+  [[nodiscard]] std::span<const SessionRecord> get_sessions(NodeIndex player) const {
+    return std::ranges::equal_range(record_.sessions, player, {}, &SessionRecord::node);
+  }
+
+  [[nodiscard]] IntervalSet find_admitted_times(NodeIndex player) const {
+    IntervalSet times;
+    for (const SessionRecord& session : get_sessions(player)) {
+      if (session.admission_time) times += get_interval(*session.admission_time, session.end_time);
+    }
+    return times;
+  }
+
   // A skipped chunk is lost whole, so its player lacks the whole of its admitted rendition.
-  void add_session(const SessionRecord& session) {
-    if (!session.admission_time) return;
-    admitted_times_[session.node] += get_interval(*session.admission_time, session.end_time);
-    for (const Segment& segment : session.segments) {
-      for (const SkipRecord& skip : segment.skips) {
-        if (skip.time > session.end_time) continue;  // The player was waiting to rejoin.
-        const Bitrate rate = description_.get_rate(session.get_admitted_track());
-        for (std::size_t index = get_index(skip.time); index < get_index(skip.time + 1s); ++index)
-          lacking_rates_[session.node][index] = static_cast<double>(rate.bits_per_second);
+  [[nodiscard]] LackingRates find_lacking_rates(NodeIndex player) const {
+    LackingRates rates;
+    for (const SessionRecord& session : get_sessions(player)) {
+      if (!session.admission_time) continue;
+      const Bitrate rate = description_.get_rate(session.get_admitted_track());
+      for (const Segment& segment : session.segments) {
+        for (const SkipRecord& skip : segment.skips) {
+          if (skip.time > session.end_time) continue;  // The player was waiting to rejoin.
+          for (std::size_t index = get_index(skip.time); index < get_index(skip.time + 1s); ++index)
+            rates[index] = static_cast<double>(rate.bits_per_second);
+        }
       }
     }
+    return rates;
   }
 
   [[nodiscard]] std::span<const ServicePeriod> get_service_periods(NodeIndex edge) const {
     return std::ranges::equal_range(record_.service_periods, edge, {}, &ServicePeriod::edge);
   }
 
+  // Also adds the edge's players to lacking_rates_.
   [[nodiscard]] EdgeHistory create_history(const EdgeLoad& load) {
     EdgeHistory history{std::vector<bool>(interval_count_)};
     for (std::size_t index = 0; index < interval_count_; ++index) {
@@ -90,25 +106,35 @@ class OverloadChecker {
           overload_utilization * static_cast<double>(cap.bits_per_second);
     }
     if (std::ranges::none_of(history.is_overloaded, std::identity{})) return history;
+    std::map<NodeIndex, IntervalSet> served_times;  // By player.
     for (const ServicePeriod& period : get_service_periods(load.edge)) {
-      history.served_times[period.player] +=
+      served_times[period.player] +=
           get_interval(period.start, period.end + (period.has_stripes ? 1s : 0s));
     }
     std::vector<std::int64_t> served_changes(interval_count_ + 1);
     std::vector<std::int64_t> skipping_counts(interval_count_);
-    for (auto& [player, times] : history.served_times) {
-      times &= admitted_times_[player];
+    for (auto& [player, times] : served_times) {
+      times &= find_admitted_times(player);
       for (const auto& interval : times) {
         ++served_changes[boost::icl::first(interval)];
         --served_changes[boost::icl::last_next(interval)];
       }
-      for (const auto& [index, rate] : lacking_rates_[player])
+      for (const auto& [index, rate] : find_lacking_rates(player))
         skipping_counts[index] += boost::icl::contains(times, index) ? 1 : 0;
     }
     std::int64_t served_count = 0;
     for (std::size_t index = 0; index < interval_count_; ++index) {
       served_count += served_changes[index];
       if (skipping_counts[index] * 100 <= served_count) history.is_overloaded[index] = false;
+    }
+    for (const auto& [player, times] : served_times) {
+      for (const auto& [index, rate] : find_lacking_rates(player)) {
+        if (!history.is_overloaded[index] || !boost::icl::contains(times, index)) continue;
+        std::vector<bool>& is_counted = counted_intervals_[player];
+        is_counted.resize(interval_count_);
+        if (!is_counted[index]) lacking_rates_[index] += rate;
+        is_counted[index] = true;
+      }
     }
     return history;
   }
@@ -142,25 +168,14 @@ class OverloadChecker {
   [[nodiscard]] std::optional<std::string> find_refusal_reason(
       std::optional<NodeIndex> admitting_edge, RunTime time) const {
     const std::size_t index = std::min(get_index(time), interval_count_ - 1);
-    std::vector<const EdgeHistory*> histories;
     bool is_in_force = false;
     for (const auto& [edge, history] : overloaded_edges_) {
-      if (history.is_overloaded[index]) histories.push_back(&history);
       if (!is_past_grace(history, {time, time})) continue;
       if (edge == admitting_edge) return fmt::format("edge {} admitted it while overloaded", edge);
       is_in_force = true;
     }
     if (!is_in_force) return std::nullopt;
-    double lacking_rate = 0;
-    for (const auto& [player, rates] : lacking_rates_) {
-      const auto rate = rates.find(index);
-      const auto serves_player = [&, node = player](const EdgeHistory* history) {
-        const auto times = history->served_times.find(node);
-        return times != history->served_times.end() && boost::icl::contains(times->second, index);
-      };
-      if (rate != rates.end() && std::ranges::any_of(histories, serves_player))
-        lacking_rate += rate->second;
-    }
+    const double lacking_rate = lacking_rates_[index];
     const double spare_rate = get_spare_rate(time, index);
     if (spare_rate >= lacking_rate) return std::nullopt;
     return fmt::format(
@@ -237,9 +252,10 @@ class OverloadChecker {
   Record& record_;
   std::size_t interval_count_;
   std::vector<Acceptance> acceptances_by_player_;
-  std::map<NodeIndex, IntervalSet> admitted_times_;
-  std::map<NodeIndex, LackingRates> lacking_rates_;
-  std::map<NodeIndex, EdgeHistory> overloaded_edges_;  // Each is overloaded at some time.
+  // By load interval: what the players of all overloaded edges lack, each counted once.
+  std::vector<double> lacking_rates_;
+  std::map<NodeIndex, std::vector<bool>> counted_intervals_;  // By player; see lacking_rates_.
+  std::map<NodeIndex, EdgeHistory> overloaded_edges_;         // Each is overloaded at some time.
 };
 
 }  // namespace
