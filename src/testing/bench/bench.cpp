@@ -65,15 +65,20 @@ checker::Report merge_records(const scenario::Scenario& scenario, const BenchOpt
   const swarm::Deployment deployment(plan, options.sockets);
   harness::ResultMerger merger(plan);
   std::set<swarm::HostIndex> missing_hosts;
+  std::vector<std::filesystem::path> paths;
   for (harness::ShardIndex shard = 0; shard < deployment.get_shard_count(); ++shard) {
     const swarm::HostIndex host = deployment.shard_hosts[shard];
     const std::filesystem::path path = record_directory / harness::get_result_file_name(shard);
     if (std::filesystem::exists(path)) {
-      merger.add_result(harness::read_shard_result(path));
+      paths.push_back(path);
     } else if (std::ranges::count(lost_hosts, host) == 0) {
       missing_hosts.insert(host);
     }
   }
+  for (const std::filesystem::path& path : paths)
+    merger.scan_result(harness::read_shard_result(path));
+  for (const std::filesystem::path& path : paths)
+    merger.add_result(harness::read_shard_result(path));
   if (!missing_hosts.empty()) {
     merger.add_invalid_reason(fmt::format("{} lacks records of the hosts {}",
                                           record_directory.string(),

@@ -130,11 +130,11 @@ class AdmissionChecker {
   }
 
   // The player's side of `withdrawal`, or nullptr if it never noticed.
-  static const SourceEnd* find_source_end(const SessionRecord& session,
+  static const SourceEnd* find_source_end(std::span<const SourceEnd> source_ends,
                                           const Withdrawal& withdrawal) {
     const SourceEnd* nearest = nullptr;
     Duration min_distance = never;
-    for (const SourceEnd& end : session.source_ends) {
+    for (const SourceEnd& end : source_ends) {
       const Duration distance = std::chrono::abs(end.time - withdrawal.time);
       if (end.server == withdrawal.server && (end.grant_mask & withdrawal.grant_mask) != 0 &&
           end.time > withdrawal.time - player_silence_timeout && distance < min_distance) {
@@ -175,7 +175,9 @@ class AdmissionChecker {
                                   {withdrawal.time - player_silence_timeout, withdrawal.time})) {
       return;  // The operator has removed the fog node from service.
     }
-    const SourceEnd* end = session == nullptr ? nullptr : find_source_end(*session, withdrawal);
+    const std::vector<SourceEnd> source_ends =
+        session == nullptr ? std::vector<SourceEnd>{} : session->source_ends.unpack_elements();
+    const SourceEnd* end = find_source_end(source_ends, withdrawal);
     const RunTime restore_time = end == nullptr ? never : end->restore_time;
     const std::uint32_t stripe_count = count_stripes(withdrawal.grant_mask);
     const bool is_edge = description_.nodes[withdrawal.server].role == Role::edge;

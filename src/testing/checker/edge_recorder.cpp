@@ -24,7 +24,7 @@ class EdgeRecorder final : public GrantRecorder {
         load_{node,
               std::vector<std::uint64_t>(shard.record.seconds.size() * load_intervals_per_second)},
         other_load_(load_),
-        service_(node, shard.record.service_periods) {}
+        service_(node, service_periods_) {}
 
   void record_send(RunTime now, std::optional<NodeIndex> destination, ByteView header,
                    std::size_t wire_size) override {
@@ -70,6 +70,8 @@ class EdgeRecorder final : public GrantRecorder {
 
   void finish_node() override {
     GrantRecorder::finish_node();
+    std::ranges::sort(service_periods_);
+    load_.service_periods = PackedList<ServicePeriod>::pack_elements(service_periods_);
     shard_.record.edge_loads.push_back(std::move(load_));
   }
 
@@ -350,6 +352,7 @@ class EdgeRecorder final : public GrantRecorder {
 
   EdgeLoad load_;
   EdgeLoad other_load_;  // All but granted direct stripes.
+  std::vector<ServicePeriod> service_periods_;
   ServiceRecorder service_;
   std::unordered_map<NodeIndex, Player> players_;
   TrackMap<Track> tracks_;

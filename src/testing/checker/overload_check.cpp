@@ -24,7 +24,8 @@ using IntervalSet = boost::icl::interval_set<std::size_t>;
 using LackingRates = std::map<std::size_t, double>;
 
 struct EdgeHistory {
-  std::vector<bool> is_overloaded;  // By load interval.
+  std::vector<bool> is_overloaded;          // By load interval.
+  std::vector<ServicePeriod> late_periods;  // Those that start after the grace; sorted.
 };
 
 class OverloadChecker {
@@ -91,10 +92,6 @@ class OverloadChecker {
     return rates;
   }
 
-  [[nodiscard]] std::span<const ServicePeriod> get_service_periods(NodeIndex edge) const {
-    return std::ranges::equal_range(record_.service_periods, edge, {}, &ServicePeriod::edge);
-  }
-
   // Also adds the edge's players to lacking_rates_.
   [[nodiscard]] EdgeHistory create_history(const EdgeLoad& load) {
     EdgeHistory history{std::vector<bool>(interval_count_)};
@@ -107,7 +104,8 @@ class OverloadChecker {
     }
     if (std::ranges::none_of(history.is_overloaded, std::identity{})) return history;
     std::map<NodeIndex, IntervalSet> served_times;  // By player.
-    for (const ServicePeriod& period : get_service_periods(load.edge)) {
+    const std::vector<ServicePeriod> periods = load.service_periods.unpack_elements();
+    for (const ServicePeriod& period : periods) {
       served_times[period.player] +=
           get_interval(period.start, period.end + (period.has_stripes ? 1s : 0s));
     }
@@ -136,6 +134,10 @@ class OverloadChecker {
         is_counted[index] = true;
       }
     }
+    std::ranges::copy_if(periods, std::back_inserter(history.late_periods),
+                         [&](const ServicePeriod& period) {
+                           return is_past_grace(history, {period.start, period.start});
+                         });
     return history;
   }
 
@@ -235,7 +237,7 @@ class OverloadChecker {
     for (const auto& [edge, history] : overloaded_edges_) {
       if (!is_past_grace(history, {admission_time, admission_time})) continue;
       for (const ServicePeriod& period : std::ranges::equal_range(
-               get_service_periods(edge), session.node, {}, &ServicePeriod::player)) {
+               history.late_periods, session.node, {}, &ServicePeriod::player)) {
         // Stripes that no message of this session precedes are for the node's previous process.
         if (period.has_stripes && session.join_time <= period.request_time &&
             admission_time <= period.start && period.start < session.end_time &&

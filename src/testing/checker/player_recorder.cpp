@@ -415,7 +415,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   void copy_evidence(SessionRecord& session) {
     session.player_id = process_->player_id;
-    session.source_ends = process_->supply.take_source_ends();
+    session.source_ends = PackedList<SourceEnd>::pack_elements(process_->supply.take_source_ends());
     session.packets = process_->contacts.get_retained_packets();
     copy_reported_gap(enter_segment(session.end_time, session));
     const PlayerTrack& track = process_->tracks[process_->track];

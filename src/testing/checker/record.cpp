@@ -39,7 +39,9 @@ bool has_valid_indices(const Record& record, const RunDescription& description) 
   };
   const auto is_valid_load = [&](const EdgeLoad& load) {
     return is_node(load.edge) &&
-           load.wire_bytes.size() == record.seconds.size() * load_intervals_per_second;
+           load.wire_bytes.size() == record.seconds.size() * load_intervals_per_second &&
+           std::ranges::all_of(load.service_periods.unpack_elements(), is_node,
+                               &ServicePeriod::player);
   };
   const auto is_valid_rule = [](const RuleViolations& entry) {
     return static_cast<std::size_t>(entry.promise) < promise_names.size();
@@ -50,9 +52,19 @@ bool has_valid_indices(const Record& record, const RunDescription& description) 
          std::ranges::all_of(record.losses, is_node, &PacketLoss::edge) &&
          std::ranges::all_of(record.withdrawals, is_node, &Withdrawal::server) &&
          std::ranges::all_of(record.withdrawals, is_node, &Withdrawal::player) &&
-         std::ranges::all_of(record.service_periods, is_node, &ServicePeriod::player) &&
          std::ranges::all_of(record.edge_loads, is_valid_load) &&
          std::ranges::all_of(record.violations.rules, is_valid_rule);
+}
+
+struct WithdrawalRecord {
+  std::vector<Withdrawal> withdrawals;
+
+  static void visit_fields(auto& self, auto&& visit) { visit(15, self.withdrawals); }
+};
+
+[[noreturn]] void throw_malformed_record(ByteView bytes) {
+  throw std::invalid_argument(fmt::format(
+      "a shard record of {} bytes is malformed or belongs to another run", bytes.size()));
 }
 
 }  // namespace
@@ -75,11 +87,15 @@ Bytes serialize_record(const Record& record) {
 
 Record parse_record(ByteView bytes, const RunDescription& description) {
   auto message = decode_message<std::variant<Record>>(bytes);
-  if (!message || !has_valid_indices(std::get<Record>(*message), description)) {
-    throw std::invalid_argument(fmt::format(
-        "a shard record of {} bytes is malformed or belongs to another run", bytes.size()));
-  }
+  if (!message || !has_valid_indices(std::get<Record>(*message), description))
+    throw_malformed_record(bytes);
   return std::get<Record>(std::move(*message));
+}
+
+std::vector<Withdrawal> parse_withdrawals(ByteView bytes) {
+  auto message = decode_message<std::variant<WithdrawalRecord>>(bytes);
+  if (!message) throw_malformed_record(bytes);
+  return std::move(std::get<WithdrawalRecord>(*message).withdrawals);
 }
 
 void merge_record(Record& total, Record shard) {
@@ -104,7 +120,6 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.withdrawals, shard.withdrawals);
   append_elements(total.acceptances, shard.acceptances);
   append_elements(total.queue_periods, shard.queue_periods);
-  append_elements(total.service_periods, shard.service_periods);
   append_elements(total.origin_outages, shard.origin_outages);
   append_elements(total.input_outages, shard.input_outages);
   append_elements(total.audit_times, shard.audit_times);
@@ -135,7 +150,6 @@ void sort_record(Record& record) {
   std::ranges::sort(record.withdrawals);
   std::ranges::sort(record.acceptances);
   std::ranges::sort(record.queue_periods);
-  std::ranges::sort(record.service_periods);
   std::ranges::sort(record.access.receipts);
   std::ranges::sort(record.access.disk_losses);
   std::ranges::sort(record.access.key_uses);

@@ -187,11 +187,13 @@ struct SecondRecord {
 
 struct EdgeLoad {
   NodeIndex edge = 0;
-  std::vector<std::uint64_t> wire_bytes;  // For each load_interval from time 0.
+  std::vector<std::uint64_t> wire_bytes;      // For each load_interval from time 0.
+  PackedList<ServicePeriod> service_periods;  // Sorted.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.edge);
     visit(2, self.wire_bytes);
+    visit(3, self.service_periods);
   }
 };
 
@@ -264,7 +266,6 @@ struct Record {
   std::vector<Withdrawal> withdrawals;
   std::vector<Acceptance> acceptances;
   std::vector<QueuePeriod> queue_periods;
-  std::vector<ServicePeriod> service_periods;
   std::vector<OriginOutage> origin_outages;
   std::vector<InputOutage> input_outages;
   std::vector<RunTime> audit_times;
@@ -297,7 +298,6 @@ struct Record {
     visit(19, self.fog_cross_site_bytes);
     visit(20, self.input_outages);
     visit(21, self.access);
-    visit(22, self.service_periods);
     visit(23, self.timing);
   }
 };
@@ -307,6 +307,8 @@ struct Record {
 [[nodiscard]] Bytes serialize_record(const Record& record);
 // Throws std::invalid_argument if `bytes` is malformed or does not fit `description`.
 [[nodiscard]] Record parse_record(ByteView bytes, const RunDescription& description);
+// Returns only Record::withdrawals, at a small part of the cost. Throws as parse_record does.
+[[nodiscard]] std::vector<Withdrawal> parse_withdrawals(ByteView bytes);
 void merge_record(Record& total, Record shard);
 // Makes the order of all lists independent of the sharding.
 void sort_record(Record& record);

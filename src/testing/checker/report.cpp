@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "testing/checker/access_check.h"
 #include "testing/checker/admission_check.h"
 #include "testing/checker/rendition_check.h"
@@ -23,6 +25,19 @@ void check_lateness(const RunDescription& description, Record& record) {
                   to_seconds(lateness) * 1e3, to_seconds(limit) * 1e3));
 }
 
+using NodePairs = std::set<std::pair<NodeIndex, NodeIndex>>;
+
+// check_admission reads a source end only for a withdrawal of the same player and server.
+void compact_session(const NodePairs& withdrawal_nodes, SessionRecord& session) {
+  std::vector<SourceEnd> ends = session.source_ends.unpack_elements();
+  std::erase_if(ends, [&](const SourceEnd& end) {
+    return !withdrawal_nodes.contains({session.node, end.server});
+  });
+  session.source_ends = PackedList<SourceEnd>::pack_elements(ends);
+  session.segments.shrink_to_fit();
+  session.packets.shrink_to_fit();
+}
+
 void write_text_file(const std::filesystem::path& path, const std::string& text) {
   std::ofstream file = create_file(path);
   file << text;
@@ -34,6 +49,8 @@ void write_text_file(const std::filesystem::path& path, const std::string& text)
 struct ReportBuilder::State {
   const RunDescription& description;
   Record record;
+  // The player and the server of each withdrawal, if the records were scanned.
+  std::optional<NodePairs> withdrawal_nodes;
 };
 
 ReportBuilder::ReportBuilder(const RunDescription& description)
@@ -41,8 +58,19 @@ ReportBuilder::ReportBuilder(const RunDescription& description)
 
 ReportBuilder::~ReportBuilder() = default;
 
+void ReportBuilder::scan_record(ByteView record) {
+  NodePairs& nodes =
+      state_->withdrawal_nodes ? *state_->withdrawal_nodes : state_->withdrawal_nodes.emplace();
+  for (const Withdrawal& withdrawal : parse_withdrawals(record))
+    nodes.emplace(withdrawal.player, withdrawal.server);
+}
+
 void ReportBuilder::add_record(ByteView record) {
-  merge_record(state_->record, parse_record(record, state_->description));
+  Record shard = parse_record(record, state_->description);
+  if (const std::optional<NodePairs>& nodes = state_->withdrawal_nodes) {
+    for (SessionRecord& session : shard.sessions) compact_session(*nodes, session);
+  }
+  merge_record(state_->record, std::move(shard));
 }
 
 Report ReportBuilder::build_report(const std::filesystem::path& trace_directory) {

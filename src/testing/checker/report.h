@@ -22,6 +22,9 @@ class ReportBuilder {
   explicit ReportBuilder(const RunDescription& description);  // It must outlive *this.
   ~ReportBuilder();
 
+  // Optional. Call it for every record before the first add_record, which then keeps only the
+  // evidence that a withdrawal needs. The report is the same, and takes less memory.
+  void scan_record(ByteView record);
   // Takes results of Recorder::finish_record in any order. Throws std::invalid_argument if
   // `record` is malformed.
   void add_record(ByteView record);

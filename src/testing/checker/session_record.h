@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/stripes.h"
+#include "testing/checker/packed_list.h"
 #include "testing/checker/run_description.h"
 
 namespace fogrelay::checker {
@@ -198,7 +199,7 @@ struct SessionRecord {
   bool has_returned =
       false;  // Contact resumed at end_time, and the player had time to log the gap.
   std::vector<Period> unanswered_joins;  // Those longer than answer_timeout.
-  std::vector<SourceEnd> source_ends;
+  PackedList<SourceEnd> source_ends;
   // In time order. Complete only around skips, stalls, absences and unanswered joins.
   std::vector<ControlPacket> packets;
   // The highest that an edge or 20 stripes named a playout deadline before end_time. The player

@@ -11,6 +11,8 @@ class ResultMerger {
  public:
   explicit ResultMerger(const RunPlan& plan);  // `plan` must outlive *this.
 
+  // See checker::ReportBuilder::scan_record.
+  void scan_result(const ShardResult& result) { builder_.scan_record(result.record); }
   // Throws std::invalid_argument if the result's record is malformed or from another plan.
   void add_result(const ShardResult& result);
   void add_invalid_reason(std::string reason);
