@@ -132,10 +132,18 @@ class ScriptedRun : public testing::Test {
   // Ends the run. A further call of get_node starts a new one.
   nlohmann::json finish_run() {
     ReportBuilder builder(description);
-    for (auto& [shard, recorder] : recorders_) builder.add_record(recorder.finish_record());
+    ReportBuilder scanning_builder(description);
+    std::vector<Bytes> records;
+    for (auto& [shard, recorder] : recorders_)
+      scanning_builder.scan_record(records.emplace_back(recorder.finish_record()));
+    for (const Bytes& record : records) {
+      builder.add_record(record);
+      scanning_builder.add_record(record);
+    }
     recorders_.clear();
     nodes_.clear();
     report = builder.build_report(trace_directory);
+    EXPECT_EQ(scanning_builder.build_report().json, report.json);
     return nlohmann::json::parse(report.json);
   }
   // Ends the run, and returns each broken rule of `promise`, or of all, with its count.
