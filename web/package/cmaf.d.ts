@@ -84,8 +84,11 @@ export class FogrelayGateway extends EventTarget {
   getManifestUrl(): string | null;
   /** The cluster's streams, of which the first is the default. Empty until an edge has answered. */
   getStreams(): Stream[];
-  /** Changes to another match on the same CDN, and keeps the admission. Then load its manifest in the player. */
-  selectStream(stream: string): void;
+  /**
+   * Changes to another match, and keeps the admission. Then load its manifest in the player. `cdnUrls` replaces both
+   * options of the constructor.
+   */
+  selectStream(stream: string, cdnUrls?: Pick<GatewayOptions, "cdnUrl" | "backupCdnUrl">): void;
   /** For a quality menu, instead of the player's own selection. 0 removes the ceiling. */
   setMaxBitrate(maxBitrateKbps: number): void;
   /** Calls `getToken` now, as after a new sign-in. */

@@ -36,13 +36,24 @@ async function fetchSettings(streamName) {
   return { ...settings, ...settings?.streams?.[streamName] };
 }
 
+/**
+ * Keeps the two values of `abr` that the gateway sets. Throws if Shaka Player rejects one of `settings.shaka`.
+ * @param {any} engine
+ * @param {SiteSettings} settings
+ */
+function configureEngine(engine, settings) {
+  const { enabled, restrictions } = engine.getConfiguration().abr;
+  engine.resetConfiguration();
+  engine.configure({ ...SHAKA_SETTINGS, abr: { enabled, restrictions: { maxBandwidth: restrictions.maxBandwidth } } });
+  if (!engine.configure(settings.shaka ?? {})) throw new Error("cmaf.json has an invalid setting in shaka");
+}
+
 /** @param {api.PlayerOptions} options */
 export async function createPlayer(options) {
   const settings = await fetchSettings(options.stream ?? "");
   shaka.polyfill.installAll();
   const engine = new shaka.Player();
-  engine.configure(SHAKA_SETTINGS);
-  if (!engine.configure(settings.shaka ?? {})) throw new Error("cmaf.json has an invalid setting in shaka");
+  configureEngine(engine, settings);
   await engine.attach(options.video);
   return new CmafPlayer(options, settings, engine);
 }
@@ -58,6 +69,7 @@ class CmafPlayer extends EventTarget {
   #deliveryStartTime = Infinity;
   #loadTime = -Infinity;
   #isLoading = false;
+  #changeCount = 0; // A change of the stream voids the results of earlier requests.
   #progressTime = -Infinity;
   #mediaTime = 0;
   #isPaused = false;
@@ -65,6 +77,8 @@ class CmafPlayer extends EventTarget {
   #audioIndex = 0;
   /** @type {api.PlayerState | undefined} */
   #errorState;
+  /** @type {api.PlayerState | undefined} Set while the page lacks the settings of the selected stream. */
+  #settingsState;
 
   /**
    * @param {api.PlayerOptions} options
@@ -84,7 +98,7 @@ class CmafPlayer extends EventTarget {
       this.#gateway.addEventListener(name, (event) => this.#emitEvent(name, Reflect.get(event, "detail")));
     }
     engine.addEventListener("error", (/** @type {CustomEvent} */ { detail }) => this.#handleError(detail));
-    video.addEventListener("pause", () => (this.#isPaused = !this.#isLoading && !video.error && !document.hidden));
+    video.addEventListener("pause", () => (this.#isPaused = !this.#isLoading && !this.#settingsState && !video.error && !document.hidden));
     video.addEventListener("play", () => (this.#isPaused = false));
     setInterval(() => this.#updatePlayback(), UPDATE_INTERVAL_MS);
   }
@@ -103,9 +117,31 @@ class CmafPlayer extends EventTarget {
     return this.#streamName || (this.#gateway.getStreams()[0]?.name ?? "");
   }
 
-  /** The page's URL already names the stream, which has its own entry in cmaf.json. */
-  selectStream() {
-    location.reload();
+  /** @param {string} stream */
+  async selectStream(stream) {
+    if (stream === this.#streamName) return;
+    const changeCount = ++this.#changeCount;
+    this.#streamName = stream;
+    this.#settingsState = states.CONNECTING_STATE;
+    this.#errorState = undefined;
+    this.#loadTime = this.#progressTime = -Infinity;
+    this.#isLoading = this.#isPaused = false;
+    this.#audioIndex = 0;
+    this.#gateway.selectStream(stream);
+    this.#emitEvent("streams", { streams: this.#gateway.getStreams() });
+    this.#updatePlayback();
+    try {
+      const [settings] = await Promise.all([fetchSettings(stream), this.#engine.unload()]);
+      if (changeCount !== this.#changeCount) return;
+      configureEngine(this.#engine, settings);
+      this.#gateway.selectStream(stream, { cdnUrl: settings.manifestUrl ?? null, backupCdnUrl: settings.backupCdnUrl });
+      this.#cdnManifestUrl = settings.manifestUrl;
+      this.#settingsState = undefined;
+    } catch (error) {
+      if (changeCount !== this.#changeCount) return;
+      this.#settingsState = states.createFailureState(describeError(error));
+    }
+    this.#updatePlayback();
   }
 
   getRenditions() {
@@ -140,7 +176,7 @@ class CmafPlayer extends EventTarget {
   #updatePlayback() {
     const now = performance.now();
     const video = this.#video;
-    if (video.currentTime !== this.#mediaTime && !video.seeking && !video.paused && !this.#isLoading) {
+    if (video.currentTime !== this.#mediaTime && !video.seeking && !video.paused && !this.#isLoading && !this.#settingsState) {
       this.#progressTime = now;
       this.#errorState = undefined;
     }
@@ -151,9 +187,9 @@ class CmafPlayer extends EventTarget {
     const url = this.#cdnManifestUrl ?? (hasJoined ? this.#gateway.getManifestUrl() : null);
     const isStopped = now - Math.max(this.#loadTime, this.#progressTime) > RELOAD_TIMEOUT_MS;
     if (this.#isPaused || document.hidden) this.#loadTime = this.#loadTime === -Infinity ? -Infinity : now;
-    else if (url && isStopped && !this.#isLoading) this.#loadManifest(url);
+    else if (url && isStopped && !this.#isLoading && !this.#settingsState) this.#loadManifest(url);
     this.#updateAudioTracks();
-    const state = this.#deriveState(now - this.#progressTime < PROGRESS_TIMEOUT_MS);
+    const state = this.#settingsState ?? this.#deriveState(now - this.#progressTime < PROGRESS_TIMEOUT_MS);
     if (JSON.stringify(state) === JSON.stringify(this.#state)) return;
     this.#state = state;
     this.#emitEvent("statechange", this.getState());
@@ -161,12 +197,15 @@ class CmafPlayer extends EventTarget {
 
   /** @param {string} url */
   async #loadManifest(url) {
+    const changeCount = this.#changeCount;
     this.#isLoading = true;
     try {
       await this.#engine.load(url);
+      if (changeCount !== this.#changeCount) return;
       this.selectAudioTrack(this.#audioIndex);
       this.#playVideo();
     } catch (error) {
+      if (changeCount !== this.#changeCount) return;
       this.#handleError(error);
     }
     this.#isLoading = false;

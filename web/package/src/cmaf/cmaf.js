@@ -31,6 +31,13 @@ function parseOrigin(name, url) {
   return new URL(url).origin;
 }
 
+/** @param {Pick<api.GatewayOptions, "cdnUrl" | "backupCdnUrl">} urls */
+function parseOrigins({ cdnUrl, backupCdnUrl }) {
+  const origins = cdnUrl === null ? [] : [parseOrigin("cdnUrl", cdnUrl)];
+  if (backupCdnUrl !== undefined) origins.push(parseOrigin("backupCdnUrl", backupCdnUrl));
+  return origins;
+}
+
 /**
  * Returns null unless `media` consumes its buffer.
  * @param {HTMLMediaElement | null | undefined} media
@@ -45,8 +52,8 @@ export class FogrelayGateway extends EventTarget {
   /** @type {api.GatewayState} */
   #state = { name: "connecting", detail: "" };
   #session;
-  #hosts;
-  #origin;
+  #hosts = new CdnHosts([]);
+  #origin = "";
   #maxBitrateKbps;
   #outputOptions;
   #source = UNKNOWN_SOURCE;
@@ -71,14 +78,11 @@ export class FogrelayGateway extends EventTarget {
   constructor({ cdnUrl, backupCdnUrl, cdnTimeoutMs = 1000, ...otherOptions }) {
     super();
     const options = checkSessionOptions(otherOptions);
-    const origins = cdnUrl === null ? [] : [parseOrigin("cdnUrl", cdnUrl)];
-    if (backupCdnUrl !== undefined) origins.push(parseOrigin("backupCdnUrl", backupCdnUrl));
+    this.#setOrigins(parseOrigins({ cdnUrl, backupCdnUrl }));
     checkArgument(
       Number.isFinite(cdnTimeoutMs) && cdnTimeoutMs >= MIN_CDN_TIMEOUT_MS && cdnTimeoutMs <= MAX_CDN_TIMEOUT_MS,
       `cdnTimeoutMs must be a number from ${MIN_CDN_TIMEOUT_MS} to ${MAX_CDN_TIMEOUT_MS}, not ${cdnTimeoutMs}`,
     );
-    this.#hosts = new CdnHosts(origins);
-    this.#origin = origins[0] ?? location.origin;
     this.#maxBitrateKbps = options.maxBitrateKbps;
     this.#outputOptions = { stream: options.stream, cdnTimeoutMs, audioCodecs: [], usesRawMpegAudio: false };
     this.#session = new ModuleSession(options, {
@@ -152,9 +156,10 @@ export class FogrelayGateway extends EventTarget {
     return this.#source.manifestPath ? this.#origin + this.#source.manifestPath : null;
   }
 
-  /** @param {string} stream */
-  selectStream(stream) {
+  /** @type {api.FogrelayGateway["selectStream"]} */
+  selectStream(stream, cdnUrls) {
     checkArgument(typeof stream === "string", `stream must be a string, not ${stream}`);
+    if (cdnUrls) this.#setOrigins(parseOrigins(cdnUrls));
     if (stream === this.#outputOptions.stream || this.#state.name === "failed") return;
     this.#outputOptions.stream = stream;
     this.#source = UNKNOWN_SOURCE;
@@ -188,6 +193,12 @@ export class FogrelayGateway extends EventTarget {
     checkArgument(!this.#selection, "this gateway already has a player; create a gateway for each one");
     this.#adapter = connectPlayer();
     this.#selection = new VideoSelection(this.#adapter);
+  }
+
+  /** @param {string[]} origins */
+  #setOrigins(origins) {
+    this.#hosts = new CdnHosts(origins);
+    this.#origin = origins[0] ?? location.origin;
   }
 
   #getLimits() {
