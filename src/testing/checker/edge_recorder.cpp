@@ -254,8 +254,9 @@ class EdgeRecorder final : public GrantRecorder {
     stripe.sequence = track.chunks.add_stripe(stripe);
     add_chunks(now, stripe.track_id, stripe.sequence);
     track.max_stripe_wire_size = std::max(track.max_stripe_wire_size, wire_size);
-    if (shard_.roles[destination] == Role::fog) shard_.record_fog_node_use(now, node_, destination);
-    if (shard_.roles[destination] != Role::player) return false;
+    if (shard_.peers[destination].role == Role::fog)
+      shard_.record_fog_node_use(now, node_, destination);
+    if (shard_.peers[destination].role != Role::player) return false;
     if (!stripe.is_repair) measure_queue_delay(now, stripe.track_id, stripe.sequence);
     const auto repair = track.repairs.find({stripe.sequence, destination});
     const bool is_requested_repair = repair != track.repairs.end();

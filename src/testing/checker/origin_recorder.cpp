@@ -13,7 +13,7 @@ class OriginRecorder final : public SenderRecorder {
                    std::size_t wire_size) override {
     SenderRecorder::record_send(now, destination, header, wire_size);
     const std::optional<StripeHeader> stripe = read_stripe_header(header);
-    if (!stripe || !destination || shard_.roles[*destination] != Role::edge) return;
+    if (!stripe || !destination || shard_.peers[*destination].role != Role::edge) return;
     const TrackId track = get_edge_stripe_track(*stripe);
     const SequenceNumber latest_sequence = chunks_[track].get_latest();
     const SequenceNumber sequence = chunks_[track].add_stripe(*stripe);

@@ -54,7 +54,7 @@ DelayCause PlayTimer::find_delivery_cause(const TimedPlay& play) const {
   const std::uint64_t line_rate = run.nodes[player_].true_cap.bits_per_second;
   if (line_rate < slow_line_ratio * run.get_rate(play.track).bits_per_second)
     return DelayCause::slow_line;
-  if (uses_tcp_ && shard_.roles[delivery.last_sender] == Role::edge) return DelayCause::tcp;
+  if (uses_tcp_ && shard_.peers[delivery.last_sender].role == Role::edge) return DelayCause::tcp;
   if (delivery.is_last_repair) return DelayCause::repair;
   const Duration input_duration = play.input_end_time - play.t0;
   const Duration first_wait = delivery.first_time - play.input_end_time;
@@ -69,7 +69,7 @@ void PlayTimer::add_phases(const TimedPlay& play, RunTime in_order_time) {
   };
   const NodeIndex edge = shard_.get_site(player_).edge;
   const NodeIndex sender = play.delivery.last_sender;
-  const Role sender_role = shard_.roles[sender];
+  const Role sender_role = shard_.peers[sender].role;
   const bool has_sender = sender_role == Role::edge || sender_role == Role::fog;
   add_phase(PlayerPhase::input_complete, play.input_end_time);
   add_phase(PlayerPhase::direct_limit, play.input_end_time + compute_min_transit(edge, play.size));
@@ -85,7 +85,7 @@ Duration PlayTimer::compute_min_transit(NodeIndex sender, std::size_t chunk_size
   const Shard::Site& site = shard_.get_site(sender);
   Duration transit = site.origin_delay + run.get_path_rtt(sender, player_) / 2 +
                      compute_serialization(chunk_size, run.nodes[player_].true_cap);
-  if (shard_.roles[sender] == Role::fog) {
+  if (shard_.peers[sender].role == Role::fog) {
     transit += run.get_path_rtt(site.edge, sender) / 2 +
                compute_serialization(chunk_size / data_stripe_count, run.nodes[sender].true_cap);
   }

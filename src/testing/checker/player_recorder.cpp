@@ -268,7 +268,9 @@ class PlayerRecorder final : public SenderRecorder {
     shard_.trace.write_event(event);
   }
 
-  [[nodiscard]] bool is_edge(NodeIndex index) const { return shard_.roles[index] == Role::edge; }
+  [[nodiscard]] bool is_edge(NodeIndex index) const {
+    return shard_.peers[index].role == Role::edge;
+  }
 
   SkipRecord describe_skip(RunTime now, TrackId track, SequenceNumber sequence, SkipReason reason) {
     SkipRecord skip =

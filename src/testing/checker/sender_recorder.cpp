@@ -60,12 +60,11 @@ void SenderRecorder::record_send(RunTime now, std::optional<NodeIndex> destinati
   SecondRecord* second = shard_.find_second(now);
   if (second == nullptr) return;
   if (description_.role == Role::fog) second->fog_bytes += wire_size;
-  if (destination)
-    count_path_bytes(*second, shard_.description.nodes[*destination], is_stripe, wire_size);
+  if (destination) count_path_bytes(*second, shard_.peers[*destination], is_stripe, wire_size);
 }
 
-void SenderRecorder::count_path_bytes(SecondRecord& second, const NodeDescription& receiver,
-                                      bool is_stripe, std::size_t wire_size) {
+void SenderRecorder::count_path_bytes(SecondRecord& second, Shard::Peer receiver, bool is_stripe,
+                                      std::size_t wire_size) {
   Record& record = shard_.record;
   if (is_stripe) {
     record.stripe_bytes += wire_size;
@@ -85,7 +84,7 @@ void SenderRecorder::count_path_bytes(SecondRecord& second, const NodeDescriptio
 }
 
 void SenderRecorder::check_hop(RunTime now, NodeIndex destination, bool is_stripe) {
-  const Role destination_role = shard_.roles[destination];
+  const Role destination_role = shard_.peers[destination].role;
   if (is_permitted_hop(description_.role, destination_role, is_stripe)) return;
   shard_.record.violations.add_violation(
       Promise::hop_count, "forbidden_hop",

@@ -27,7 +27,7 @@ class SenderRecorder : public NodeRecorder {
     RunTime time;
     std::uint64_t wire_size;
   };
-  void count_path_bytes(SecondRecord& second, const NodeDescription& receiver, bool is_stripe,
+  void count_path_bytes(SecondRecord& second, Shard::Peer receiver, bool is_stripe,
                         std::size_t wire_size);
   void check_hop(RunTime now, NodeIndex destination, bool is_stripe);
   void check_rate(RunTime now, std::size_t wire_size);

@@ -17,7 +17,11 @@ constexpr std::size_t max_verified_chunk_count = 128;
 
 Shard::Shard(const RunDescription& run_description, const std::filesystem::path& trace_file)
     : description(run_description), record(create_record(description)), trace(trace_file) {
-  for (const NodeDescription& node : description.nodes) roles.push_back(node.role);
+  peers.reserve(description.nodes.size());
+  for (const NodeDescription& node : description.nodes) {
+    peers.push_back({node.role, static_cast<std::uint8_t>(node.isp_index),
+                     static_cast<std::uint16_t>(node.site_index)});
+  }
 }
 
 std::optional<ChunkContentId> Shard::identify_content(TrackId track, SequenceNumber sequence,
@@ -69,12 +73,12 @@ const Shard::Site& Shard::get_site(NodeIndex node) {
   if (sites_.empty()) {
     for (const NodeIndex edge : list_edges(description)) {
       Site site{edge, never};
-      for (NodeIndex origin = 0; roles[origin] == Role::origin; ++origin)
+      for (NodeIndex origin = 0; peers[origin].role == Role::origin; ++origin)
         site.origin_delay = std::min(site.origin_delay, description.get_path_rtt(origin, edge) / 2);
       sites_.push_back(site);
     }
   }
-  return sites_.at(description.nodes[node].site_index);
+  return sites_.at(peers[node].site_index);
 }
 
 void Shard::check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::string_view rule) {

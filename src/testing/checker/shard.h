@@ -17,6 +17,12 @@ inline constexpr Duration dead_assignment_grace = 5s;
 
 class Shard {
  public:
+  // What a recorder reads of another node for each packet.
+  struct Peer {
+    Role role{};
+    std::uint8_t isp_index = 0;
+    std::uint16_t site_index = 0;
+  };
   struct Site {
     NodeIndex edge = 0;
     Duration origin_delay{};  // One way, from the nearest origin to the edge.
@@ -38,7 +44,7 @@ class Shard {
   void record_fog_node_use(RunTime now, NodeIndex server, NodeIndex fog);
 
   const RunDescription& description;
-  std::vector<Role> roles;  // By node. Unlike description.nodes, it stays in the cache.
+  std::vector<Peer> peers;  // By node. Unlike description.nodes, it stays in the cache.
   Record record;
   TraceWriter trace;
   Recorder::Progress progress;

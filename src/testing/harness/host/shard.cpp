@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "roles/scheduler/reputation.h"
 #include "testing/harness/run/load_report.h"
@@ -33,13 +34,13 @@ std::filesystem::path get_trace_path(const RunPlan& plan, ShardIndex index) {
 }
 
 // A total order, so the result does not depend on which thread produced a packet.
-bool precedes_packet(const Packet& left, const Packet& right) {
+constexpr auto precedes_packet = [](const Packet& left, const Packet& right) {
   const auto get_key = [](const Packet& packet) {
     return std::tie(packet.envelope.destination, packet.envelope.time, packet.envelope.source,
                     packet.order);
   };
   return get_key(left) < get_key(right);
-}
+};
 
 void prefetch_bytes(const void* data, std::size_t size) {
   constexpr std::size_t cache_line_size = 64;
@@ -171,11 +172,23 @@ void Shard::apply_action(Action action) {
   wake_times_[index] = hosts_[index].get_wake_time();
 }
 
+// A counting sort.
+void Shard::take_due_packets(TimePoint end) {
+  calendar_.take_packets(end, unsorted_packets_);
+  due_packets_.resize(unsorted_packets_.size());
+  if (due_packets_.empty()) return;
+  const auto get_offset = [&](const Packet& packet) -> std::uint32_t& {
+    return packet_offsets_[placement_.local_indices[packet.envelope.destination]];
+  };
+  packet_offsets_.assign(hosts_.size(), 0);
+  for (const Packet& packet : unsorted_packets_) ++get_offset(packet);
+  std::exclusive_scan(packet_offsets_.begin(), packet_offsets_.end(), packet_offsets_.begin(), 0U);
+  for (const Packet& packet : unsorted_packets_) due_packets_[get_offset(packet)++] = packet;
+}
+
 // Nodes cannot affect each other before `end`, so each one runs up to it without interruption.
 std::size_t Shard::run_nodes(TimePoint end) {
-  calendar_.take_packets(end, due_packets_);
-  std::sort(due_packets_.begin(), due_packets_.end(),
-            [](const Packet& left, const Packet& right) { return precedes_packet(left, right); });
+  take_due_packets(end);
   for (auto first = due_packets_.begin(); first != due_packets_.end();) {
     const NodeIndex node = first->envelope.destination;
     const auto last = std::find_if(first, due_packets_.end(), [&](const Packet& packet) {
@@ -206,6 +219,7 @@ void Shard::run_node(std::size_t index, std::span<Packet> packets, TimePoint end
 }
 
 void Shard::deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint end) {
+  if (packets.size() > 1) std::ranges::sort(packets, precedes_packet);
   std::size_t ready_count = 0;
   for (Packet& packet : packets) {
     if (!packet.has_passed_downlink && packet.envelope.time < end) {

@@ -39,7 +39,7 @@ class Shard {
   // Everything that the arguments reference must outlive *this.
   Shard(const RunPlan& plan, const Placement& placement, ShardSetup setup);
 
-  // The packet's time must not precede get_time().
+  // The packet's destination must be in this shard, and its time must not precede get_time().
   void add_packet(const Packet& packet);
   // Returns the time up to which `node` has handled its events. It is at least get_time().
   [[nodiscard]] TimePoint get_node_time(NodeIndex node) const {
@@ -74,6 +74,8 @@ class Shard {
   [[nodiscard]] TimePoint get_next_control_time() const;
   void run_controls();
   void apply_action(Action action);
+  // Fills due_packets_ with the packets before `end`, in the order of their nodes.
+  void take_due_packets(TimePoint end);
   std::size_t run_nodes(TimePoint end);
   void run_node(std::size_t index, std::span<Packet> packets, TimePoint end);
   void deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint end);
@@ -97,6 +99,8 @@ class Shard {
   PacketCalendar calendar_;
   PacketArena arena_;  // For packets that wait in a downlink queue.
   std::vector<Packet> due_packets_;
+  std::vector<Packet> unsorted_packets_;  // These two are buffers of take_due_packets.
+  std::vector<std::uint32_t> packet_offsets_;
   Bytes datagram_;
   TimePoint time_;
   TimePoint control_time_;  // No node runs beyond it.

@@ -24,7 +24,9 @@ class LoopbackRun final : private PacketCarrier {
       shard.advance_to(shard.get_time() + step);
       for (const NodeIndex node : plan.world.get_nodes(Role::player))
         max_lead = std::max(max_lead, shard.get_node_time(node) - shard.get_time());
-      for (const Packet& packet : std::exchange(pending_packets_, {})) shard.add_packet(packet);
+      for (const Packet& packet : std::exchange(pending_packets_, {})) {
+        if (placement.shard_indices[packet.envelope.destination] == 0) shard.add_packet(packet);
+      }
     }
     std::ranges::sort(sent_packets);
   }
