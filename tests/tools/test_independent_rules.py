@@ -1,9 +1,13 @@
 """The independent check's rules detect planted faults, and accept the cases just within a limit."""
 
+import inspect
+import re
 import socket
 from array import array
+from pathlib import Path
 
 import admission_rules
+import message_fields
 import planted_faults
 import promise_rules
 import pytest
@@ -142,6 +146,35 @@ def test_the_decoder_rejects_an_unknown_packet_type(record, tmp_path):
     (tmp_path / "keys").touch()
     with pytest.raises(ValueError, match="unknown packet type 0x7f"):
         WireDecoder(record, tmp_path / "keys", {}).decode_control(0, "edge-0", "player-0", b"\x7f")
+
+
+def test_the_decoder_has_the_field_numbers_of_the_schema():
+    schema = (Path(__file__).parents[2] / "src/wire/messages.proto").read_text()
+    messages = dict(re.findall(r"^message (\w+) \{(.*?)^\}", schema, re.DOTALL | re.MULTILINE))
+    fields = [
+        (name, field)
+        for name, message_type in inspect.getmembers(message_fields, inspect.isclass)
+        for field in message_type
+    ]
+    assert fields
+    for name, field in fields:
+        assert re.search(rf" {field.name.lower()} = {field.value}\b", messages[name]), field
+
+
+@pytest.mark.parametrize(("port", "is_breach"), [(40_000, False), (40_001, True)])
+def test_only_a_datagram_to_its_own_socket_is_no_hop(record, tmp_path, port, is_breach):
+    (tmp_path / "keys").touch()
+    packet = make_packet("127.0.0.1:40000", f"127.0.0.1:{port}", bytes([0x80, 0, 0, 0, 0]))
+    WireDecoder(record, tmp_path / "keys", {}).decode_packets([(1, packet)], {})
+    assert any(promise_rules.check_hops(record)) == is_breach
+
+
+@pytest.mark.parametrize(("flags", "push_count"), [(0xC0, 1), (0xC4, 1), (0xC8, 0), (0xCC, 1)])
+def test_a_stripe_that_announces_an_omission_is_no_repair(record, tmp_path, flags, push_count):
+    (tmp_path / "keys").touch()
+    decoder = WireDecoder(record, tmp_path / "keys", {})
+    decoder.decode_stripe(1, "fog-1", "player-0", bytes([flags, 6, 20, 0, 0]))
+    assert len(record.push_times["player-0"][Source("fog-1", 6, 20)]) == push_count
 
 
 def test_tcp_counts_for_an_edge_but_not_for_a_fog_node_with_the_same_udp_port(record, tmp_path):

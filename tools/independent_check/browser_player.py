@@ -19,7 +19,7 @@ from typing import Any
 
 from commands import run_command, start_thread
 from native_player import Player
-from wire_decoder import LONG_HEADER_FLAG, REPAIR_FLAG
+from wire_decoder import LONG_HEADER_FLAG, is_repair
 
 PROBE_PATH = Path(__file__).with_name("browser_probe.js")
 # Chromium resolves no name, and sends no multicast DNS.
@@ -38,7 +38,7 @@ def expand_rtp_payload(payload: bytes, timestamp: int, headers: dict[int, bytes]
     if form == 1:
         return payload[:5] + timestamp.to_bytes(4) + payload[5:]
     if form == 3:
-        if not payload[0] & (REPAIR_FLAG | LONG_HEADER_FLAG):
+        if not is_repair(payload[0]) and not payload[0] & LONG_HEADER_FLAG:
             headers[payload[1] % 64] = payload[:5]
         return payload[:5] + timestamp.to_bytes(4) + payload[5:]
     header = headers.get(payload[0]) if form == 0 else next(iter(headers.values()), None)

@@ -14,6 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from cluster_driver import Conditions
 from fault_schedule import BrowserSchedule, FaultSchedule, LadderSchedule, SingleTrackSchedule
 from live_run import record_live_run
 from rule_report import Result, check_rules, summarize_record
@@ -30,8 +31,10 @@ PARTS = [*SCHEDULES, "simulator"]
 REQUIRED_SWITCH_REASONS = {"raised", "rendition_stopped", "restored", "shortage", "slow_downlink"}
 
 
-def check_live_run(binary: Path, directory: Path, part: str, seed: int) -> Result:
-    record, exited_nodes = record_live_run(binary, directory, SCHEDULES[part], seed)
+def check_live_run(binary: Path, directory: Path, options: argparse.Namespace) -> Result:
+    part, seed = options.only, options.seed
+    conditions = Conditions(options.delay_ms / 1000, options.power_loss)
+    record, exited_nodes = record_live_run(binary, directory, SCHEDULES[part], seed, conditions)
     (directory / "record.pickle").write_bytes(pickle.dumps(record))
     (lines, has_passed), _ = check_rules(record, plants_faults=True)
     summary, is_valid = summarize_record(record, exited_nodes)
@@ -79,7 +82,7 @@ def check_part(options: argparse.Namespace) -> bool:
     binary = Path(shutil.copy(options.binary, directory))  # A build may replace the original.
     print(f"Logs and records are in {directory}, which is kept after a failure.", flush=True)
     if options.only in SCHEDULES:
-        lines, has_passed = check_live_run(binary, directory, options.only, options.seed)
+        lines, has_passed = check_live_run(binary, directory, options)
     else:
         os.nice(10)
         lines, has_passed = check_simulation(binary, directory, options)
@@ -103,6 +106,10 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/bin/fogrelay")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", choices=PARTS)
+    parser.add_argument("--delay-ms", type=float, default=0, help="the one-way delay of each link")
+    parser.add_argument(
+        "--power-loss", action="store_true", help="a killed server loses its unsynced writes"
+    )
     parser.add_argument(
         "--scenario", type=Path, default=REPOSITORY / "scenarios/server-faults.toml"
     )

@@ -23,9 +23,11 @@ from boundary_record import (
 )
 from browser_player import BrowserPlayer
 from commands import run_command, start_thread
+from link_delay import DELAY_DEVICE
 from native_player import NativePlayer, Player
 from origin_audit import Fetch, fetch_log
 from seeded_stream import NO_TRACK, SeededStream
+from volatile_disk import VolatileDisk
 
 ORIGIN_COUNT = 3
 FIRST_INPUT_PORT, BASE_PORT, FIRST_PLAYER_PORT = 9000, 10_000, 20_000
@@ -53,6 +55,10 @@ class ClusterConfig:
         first_ports = [FIRST_INPUT_PORT + 10 * track for track in range(len(self.rates_kbps))]
         return [list(range(port, port + ORIGIN_COUNT)) for port in first_ports]
 
+    def list_servers(self) -> list[str]:
+        counts = {"origin": ORIGIN_COUNT, "edge": self.site_count, "scheduler": self.site_count}
+        return [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
+
     def format_options(self) -> list[str]:
         """The options of `fogrelay up`."""
         return (
@@ -66,6 +72,12 @@ class ClusterConfig:
         )
 
 
+@dataclass(frozen=True)
+class Conditions:
+    delay_s: float  # One way, of all UDP packets but the encoder's.
+    has_power_loss: bool  # A killed server loses its unsynced writes.
+
+
 class ClusterDriver:
     def __init__(
         self,
@@ -74,6 +86,7 @@ class ClusterDriver:
         config: ClusterConfig,
         stream: SeededStream,
         stopped_track: c_int,
+        conditions: Conditions,
     ) -> None:
         """`stopped_track` is shared with the encoder's process."""
         self.binary, self.directory, self.config = binary, directory, config
@@ -90,6 +103,11 @@ class ClusterDriver:
         self.pids: dict[str, int] = {}
         self.threads: list[threading.Thread] = []
         self.unexpected_exits: list[str] = []
+        self.ingress_device = DELAY_DEVICE if conditions.delay_s else "lo"
+        self.disks = {
+            node: VolatileDisk(self.state_directory / "data" / node, directory / f"{node}.ext4")
+            for node in (config.list_servers() if conditions.has_power_loss else [])
+        }
         self.start_process(
             "up",
             [str(binary), "up", f"--state-dir={self.state_directory}", *config.format_options()],
@@ -174,10 +192,14 @@ class ClusterDriver:
         self.add_filter(node, rules[kind])
 
     def end_fault(self, node: str, kind: str) -> None:
+        if kind == "kill" and node in self.disks:
+            self.disks[node].discard_unsynced_writes()
+        elif kind == "wipe" and node in self.disks:
+            self.disks[node].discard_all_files()
+        elif kind == "wipe":
+            shutil.rmtree(self.state_directory / "data" / node)
         index = max(index for index, fault in enumerate(self.faults) if fault.node == node)
         self.faults[index] = self.faults[index]._replace(end=time.time())
-        if kind == "wipe":
-            shutil.rmtree(self.state_directory / "data" / node)
         if kind in ("kill", "wipe"):
             self.start_process(node, self.processes[node]["argv"])
         elif kind == "freeze":
@@ -201,8 +223,8 @@ class ClusterDriver:
         commands = [
             f"qdisc add dev {player} root tbf rate {rate_kbps}kbit burst 3000"
             f" latency {DOWNLINK_QUEUE_MS}ms",
-            f"filter add dev lo ingress protocol ip u32 match ip dport {port} 0xffff"
-            f" action mirred egress redirect dev {player}",
+            f"filter add dev {self.ingress_device} ingress protocol ip"
+            f" u32 match ip dport {port} 0xffff action mirred egress redirect dev {player}",
         ]
         run_command("tc", "-batch", "-", stdin="\n".join(commands))
 

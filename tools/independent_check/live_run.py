@@ -10,9 +10,10 @@ from pathlib import Path
 
 import seeded_stream
 from boundary_record import Incident, Record
-from cluster_driver import INPUT_PORTS, ClusterConfig, ClusterDriver
+from cluster_driver import INPUT_PORTS, ClusterConfig, ClusterDriver, Conditions
 from commands import run_command
 from fault_schedule import FaultSchedule
+from link_delay import start_delay
 from origin_audit import add_fetch, remove_unpublished_chunks
 from packet_capture import capture_packets, open_loopback_tap, read_packets
 from seeded_stream import (
@@ -56,7 +57,11 @@ def complete_record(record: Record, decoder: WireDecoder) -> None:
 
 
 def record_live_run(
-    binary: Path, directory: Path, schedule_type: type[FaultSchedule], seed: int
+    binary: Path,
+    directory: Path,
+    schedule_type: type[FaultSchedule],
+    seed: int,
+    conditions: Conditions,
 ) -> tuple[Record, list[str]]:
     """Also returns the nodes that exited by themselves."""
     # With one segment per buffer, the capture sees datagrams as a physical link would carry them.
@@ -64,6 +69,8 @@ def record_live_run(
     # For limit_downlink. Adding it later would drop the encoder's datagrams for a moment.
     run_command("tc", "qdisc", "add", "dev", "lo", "ingress")
     config = schedule_type.config
+    if conditions.delay_s:
+        start_delay(conditions.delay_s, [p for ports in config.get_input_ports() for p in ports])
     stream = schedule_type.create_stream(directory, seed)
     inputs = [[("127.0.0.1", port) for port in ports] for ports in config.get_input_ports()]
     stopped_track = multiprocessing.RawValue(c_int, NO_TRACK)
@@ -84,7 +91,7 @@ def record_live_run(
     sys.setswitchinterval(0.001)
     key_log_path = directory / "channel_keys.log"
     os.environ["FOGRELAY_KEY_LOG_FILE"] = str(key_log_path)
-    driver = ClusterDriver(binary, directory, config, stream, stopped_track)
+    driver = ClusterDriver(binary, directory, config, stream, stopped_track, conditions)
     schedule = schedule_type(driver, seed)
     schedule.run_steps()
     driver.stop_players()
@@ -95,6 +102,8 @@ def record_live_run(
     capture.join()
     encoder.terminate()
     os.kill(driver.pids["up"], signal.SIGTERM)
+    for disk in driver.disks.values():
+        disk.remove_image()
     if capture.exitcode != 0:
         raise RuntimeError("the packet capture is incomplete")
 
@@ -111,7 +120,7 @@ def record_live_run(
         add_fetch(record, fetch, stream, frame_times)
     packets = list(read_packets(capture_path))
     for player in driver.players.values():
-        player.session.path_rtt = LOOPBACK_RTT_S
+        player.session.path_rtt = LOOPBACK_RTT_S + 2 * conditions.delay_s
         record.sessions.append(player.finish_session())
         packets += player.packets
     decoder = WireDecoder(record, key_log_path, driver.ports)

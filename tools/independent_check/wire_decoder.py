@@ -23,15 +23,28 @@ from boundary_record import (
     qualify_sequence,
 )
 from channel_decryptor import HEADER_SIZES, ChannelDecryptor
+from message_fields import (
+    Assignment,
+    ControlMessage,
+    EdgeStatus,
+    FeedStatus,
+    FogGrant,
+    PlayerUpdate,
+    RepairRefusal,
+    RepairRequest,
+    StripeRequest,
+    SubscriptionStatus,
+    SubscriptionUpdate,
+    Ticket,
+    TrackStatus,
+)
 
 DENIAL, SUBSCRIPTION_UPDATE, SUBSCRIPTION_STATUS = 0x56, 0x57, 0x58
-PLAYER_UPDATE, EDGE_STATUS, REPAIR_REQUEST, REPAIR_REFUSAL = 1, 2, 3, 4
-FEED_STATUS, ASSIGNMENT = 8, 14
 ACCEPTED_STATE, CHALLENGED_STATE, ENDING_STATE, REVOKED_STATE = 1, 2, 3, 4
-REPAIR_FLAG, LONG_HEADER_FLAG = 0x08, 0x10
+SPARE_FLAG, REPAIR_FLAG, LONG_HEADER_FLAG = 0x04, 0x08, 0x10
 RTCP_PACKET_TYPES = range(200, 208)
 STUN_COOKIE = bytes.fromhex("2112a442")
-CONTROL_PACKET_TYPES = range(0x50, 0x66)
+CONTROL_PACKET_TYPES = range(0x50, 0x67)
 # For this long after a pause, a browser may report stripes that were queued during the pause.
 RECEIVE_QUEUE_DRAIN_S = 1.0
 
@@ -65,10 +78,19 @@ class Message:
                 self.strings[tag >> 3].append(data[offset : offset + value])
                 offset += value
 
+    def parse_integers(self, field_number: int) -> list[dict[int, int]]:
+        """The integer fields of each nested message with `field_number`."""
+        return [Message(data).integers for data in self.strings[field_number]]
+
 
 def parse_control_message(data: bytes) -> tuple[int, Message]:
     ((kind, (body,)),) = Message(data).strings.items()
     return kind, Message(body)
+
+
+def is_repair(flags: int) -> bool:
+    """Both flags together mark a pushed stripe whose successor the fog node omits."""
+    return flags & (REPAIR_FLAG | SPARE_FLAG) == REPAIR_FLAG
 
 
 def encode_endpoint(endpoint: int | tuple[str, int]) -> bytes:
@@ -94,7 +116,8 @@ class WireDecoder:
         # By (player, edge): how many direct stripes the last update requested as needed.
         self.needed_counts: dict[tuple[str, str], int] = defaultdict(int)
         self.sources: dict[bytes, Source] = {}  # By subscription id.
-        self.tracks: dict[tuple[str, Source], int] = {}  # By player and fog source.
+        # By player, fog node and session id, which secondary stripes share with the ticket's.
+        self.tracks: dict[tuple[str, str, int], int] = {}
         self.renewals: dict[bytes, Renewals] = {}  # Of accepted subscriptions, by their id.
         # By player, track and the low 16 bits of the sequence number.
         self.skips: dict[tuple[str, int, int], list[Release]] = defaultdict(list)
@@ -137,6 +160,8 @@ class WireDecoder:
             is_udp = packet[9] == socket.IPPROTO_UDP
             if not is_udp and packet[9] != socket.IPPROTO_TCP:
                 continue
+            if packet[12:16] == packet[16:20] and packet[20:22] == packet[22:24]:
+                continue  # A starting fog node measures its CPU with datagrams to the same socket.
             sender = find_node(time, packet[12:16], packet[20:22])
             size = packet[2] << 8 | packet[3]
             # A fog node relays only over UDP, and any process may get the same port for TCP.
@@ -170,8 +195,8 @@ class WireDecoder:
     def decode_stripe(self, time: float, sender: str, receiver: str, header: bytes) -> None:
         flags, session_id, index = header[:3]
         source = Source(sender, session_id, index)
-        track = self.tracks.get((receiver, source), session_id)
-        if not flags & REPAIR_FLAG:
+        track = self.tracks.get((receiver, sender, session_id), session_id)
+        if not is_repair(flags):
             if receiver in self.sessions:
                 self.record.push_times[receiver][source].append(time)
                 late_update_time = self.late_update_times.get((receiver, source), math.inf)
@@ -211,30 +236,38 @@ class WireDecoder:
         body = parse_control_message(datagram[13:-8])[1]
         fields = body.integers
         if datagram[0] == SUBSCRIPTION_UPDATE:
-            for ticket in (Message(data).integers for data in body.strings[2]):
-                source = Source(receiver, fields[1], ticket[2])
+            session_id = fields[SubscriptionUpdate.SESSION_ID]
+            is_leaving = fields[SubscriptionUpdate.IS_LEAVING]
+            for ticket in body.parse_integers(SubscriptionUpdate.TICKET):
+                source = Source(receiver, session_id, ticket[Ticket.STRIPE_INDEX])
                 if self.sources.get(identifier) != source:  # A new session replaces the old one.
                     self.renewals.pop(identifier, None)
-                self.sources[identifier], self.tracks[sender, source] = source, ticket[4]
+                self.sources[identifier] = source
+                self.tracks[sender, receiver, session_id] = ticket[Ticket.TRACK_ID]
             if identifier not in self.is_revocable:
                 self.record.subscriptions.append(Incident(time, sender, receiver))
             elif self.may_have_expired(time, identifier):
                 self.late_update_times[sender, self.renewals[identifier].source] = time
             self.update_times[identifier] = time
-            self.is_revocable[identifier] = bool(fields[5] or fields[6])
-            if fields[6] and sender in self.sessions:
-                self.sessions[sender].unsubscriptions.append((time, receiver, fields[1]))
+            self.is_revocable[identifier] = bool(
+                fields[SubscriptionUpdate.IS_REVOCABLE] or is_leaving
+            )
+            if is_leaving and sender in self.sessions:
+                self.sessions[sender].unsubscriptions.append((time, receiver, session_id))
             self.add_renewal(time, identifier)
             return
-        if fields[1] not in (ACCEPTED_STATE, CHALLENGED_STATE):
+        state, session_id = fields[SubscriptionStatus.STATE], fields[SubscriptionStatus.SESSION_ID]
+        if state not in (ACCEPTED_STATE, CHALLENGED_STATE):
             self.renewals.pop(identifier, None)
-        elif fields[1] == ACCEPTED_STATE and receiver in self.sessions:
+        elif state == ACCEPTED_STATE and receiver in self.sessions:
             source = self.sources[identifier]
-            renewals = Renewals(receiver, source, [], self.tracks[receiver, source])
+            renewals = Renewals(receiver, source, [], self.tracks[receiver, *source[:2]])
             self.renewals.setdefault(identifier, renewals)
             self.late_update_times.pop((receiver, source), None)
-        if fields[1] in (ENDING_STATE, REVOKED_STATE) and not self.is_revocable[identifier]:
-            self.record.subscription_ends.append(SubscriptionEnd(time, sender, receiver, fields[4]))
+        if state in (ENDING_STATE, REVOKED_STATE) and not self.is_revocable[identifier]:
+            self.record.subscription_ends.append(
+                SubscriptionEnd(time, sender, receiver, session_id)
+            )
 
     def may_have_expired(self, time: float, identifier: bytes) -> bool:
         """After SILENCE_TIMEOUT_S without an update, a node holds only a needed subscription."""
@@ -255,60 +288,83 @@ class WireDecoder:
             self.record.renewals.append(renewals)
         renewals.times.append(time)
 
-    def add_latest_sequence(self, time: float, track: int, sequence: int) -> None:
+    def add_latest_sequence(
+        self, time: float, fields: dict[int, int], kind: type[EdgeStatus | FeedStatus | TrackStatus]
+    ) -> None:
+        track, sequence = fields[kind.TRACK_ID], fields[kind.LATEST_SEQUENCE]
         if sequence:
             self.record.receive_times.setdefault(qualify_sequence(track, sequence), time)
 
     def add_message(self, time: float, client: str, server: str, kind: int, body: Message) -> None:
         fields = body.integers
-        if kind == EDGE_STATUS:
-            self.add_latest_sequence(time, fields[22], fields[7])
-        elif kind == FEED_STATUS:
-            self.add_latest_sequence(time, fields[8], fields[3])
-            for status in (Message(data).integers for data in body.strings[9]):
-                self.add_latest_sequence(time, status[1], status[2])
-        if kind == ASSIGNMENT:
-            for grant in body.strings[2]:
-                node = f"fog-{Message(grant).integers[1] - 1}"
+        if kind == ControlMessage.EDGE_STATUS:
+            self.add_latest_sequence(time, fields, EdgeStatus)
+        elif kind == ControlMessage.FEED_STATUS:
+            self.add_latest_sequence(time, fields, FeedStatus)
+            for status in body.parse_integers(FeedStatus.OTHER_TRACKS):
+                self.add_latest_sequence(time, status, TrackStatus)
+        elif kind == ControlMessage.ASSIGNMENT:
+            for grant in body.parse_integers(Assignment.GRANTS):
+                node = f"fog-{grant[FogGrant.NODE_ID] - 1}"
                 self.record.grants.append(Incident(time, server, node))
         if (session := self.sessions.get(client)) is None:
             return
-        if kind == PLAYER_UPDATE:
-            session.direct_requests.append((time, server, qualify_mask(fields[25], fields[7])))
-            self.needed_counts[client, server] = 0 if fields[18] else fields[7].bit_count()
-            if time > session.admission_time and (fields[4] or body.strings[3]):
-                self.leased_send_times.setdefault(client, fields[1])
-        elif kind == REPAIR_REQUEST:
-            for request in (Message(data).integers for data in body.strings[1]):
-                if request[2]:
-                    sequence = qualify_sequence(fields[4], request[1])
-                    requests = session.repair_requests.setdefault(sequence, [])
-                    requests.append((time, server, qualify_mask(fields[4], request[2])))
-        elif kind == REPAIR_REFUSAL:
-            end = time + fields[1] / 1e6
+        if kind == ControlMessage.PLAYER_UPDATE:
+            self.add_player_update(time, client, server, body)
+        elif kind == ControlMessage.REPAIR_REQUEST:
+            self.add_repair_request(time, client, server, body)
+        elif kind == ControlMessage.REPAIR_REFUSAL:
+            end = time + fields[RepairRefusal.RETRY_AFTER] / 1e6
+            track = fields[RepairRefusal.TRACK_ID]
             session.refusals += [
-                Refusal(time, end, qualify_sequence(fields[4], sequence), server)
-                for sequence in body.integer_lists[2]
+                Refusal(time, end, qualify_sequence(track, sequence), server)
+                for sequence in body.integer_lists[RepairRefusal.SEQUENCES]
             ]
-        elif kind == EDGE_STATUS:
+        elif kind == ControlMessage.EDGE_STATUS:
             self.add_edge_status(time, client, server, fields)
+
+    def add_player_update(self, time: float, player: str, edge: str, body: Message) -> None:
+        session, fields = self.sessions[player], body.integers
+        for data in body.strings[PlayerUpdate.REPAIR]:
+            self.add_repair_request(time, player, edge, Message(data))
+        track, mask = fields[PlayerUpdate.TRACK_ID], fields[PlayerUpdate.DIRECT_MASK]
+        session.direct_requests.append((time, edge, qualify_mask(track, mask)))
+        is_optional = fields[PlayerUpdate.IS_OPTIONAL]
+        self.needed_counts[player, edge] = 0 if is_optional else mask.bit_count()
+        has_lease = fields[PlayerUpdate.IS_DISCOVERY_COMPLETE] or body.strings[PlayerUpdate.LEASE]
+        if time > session.admission_time and has_lease:
+            self.leased_send_times.setdefault(player, fields[PlayerUpdate.SEND_TIME])
+
+    def add_repair_request(self, time: float, player: str, edge: str, body: Message) -> None:
+        track = body.integers[RepairRequest.TRACK_ID]
+        for request in body.parse_integers(RepairRequest.REQUESTS):
+            if mask := request[StripeRequest.MASK]:
+                sequence = qualify_sequence(track, request[StripeRequest.SEQUENCE])
+                requests = self.sessions[player].repair_requests.setdefault(sequence, [])
+                requests.append((time, edge, qualify_mask(track, mask)))
 
     def add_edge_status(self, time: float, player: str, edge: str, fields: dict[int, int]) -> None:
         session = self.sessions[player]
-        echoed_time, is_admitted, retry_after, mask = fields[1], fields[2], fields[3], fields[6]
+        track, mask = fields[EdgeStatus.TRACK_ID], fields[EdgeStatus.DIRECT_MASK]
+        is_unavailable, retry_after = (
+            fields[EdgeStatus.IS_UNAVAILABLE],
+            fields[EdgeStatus.RETRY_AFTER],
+        )
         session.answer_time = min(session.answer_time, time)
-        if not is_admitted:
+        if not fields[EdgeStatus.IS_ADMITTED]:
             session.waits.append((time, edge))
             # An edge that does not carry the track yet has not examined the lease.
-            lacks_track = self.record.track_rates and fields[4] and not fields[26]
-            if echoed_time >= self.leased_send_times.get(player, 1 << 64) and not lacks_track:
+            has_error = fields[EdgeStatus.STREAM_ERROR]
+            lacks_track = self.record.track_rates and is_unavailable and not has_error
+            leased_send_time = self.leased_send_times.get(player, 1 << 64)
+            if fields[EdgeStatus.ECHOED_SEND_TIME] >= leased_send_time and not lacks_track:
                 self.record.evictions.append(Incident(time, edge, player))
             return
         session.admission_time = min(session.admission_time, time)
-        session.direct_grants.append((time, edge, qualify_mask(fields[22], mask)))
+        session.direct_grants.append((time, edge, qualify_mask(track, mask)))
         end = time + retry_after / 1e6
         if retry_after and mask.bit_count() < self.needed_counts[player, edge]:
             session.refusals.append(Refusal(time, end, None, edge))
-        if fields[4]:
-            latest_sequence = qualify_sequence(fields[22], fields[7])
+        if is_unavailable:
+            latest_sequence = qualify_sequence(track, fields[EdgeStatus.LATEST_SEQUENCE])
             session.deferrals.append(Refusal(time, end, latest_sequence, edge))
