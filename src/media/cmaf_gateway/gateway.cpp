@@ -115,11 +115,25 @@ ResponseState Gateway::send_document(const OpenRequest& open,
     return *request.media_sequence > document.version.sequence + max_lead ? ResponseState::missing
                                                                           : ResponseState::waiting;
   }
+  // hls.js stops loading media after a playlist that is older than its previous one.
+  if (!request.media_sequence && lags_client(document) && proxy_.has_route(open.http_request))
+    return ResponseState::missing;
   std::string content = document.content;
   if (const auto rewrite = find_rewrite(open))
     boost::replace_all(content, rewrite->old_prefix, rewrite->new_prefix);
   open.responder->send(create_content_response(request, std::move(content)));
   return ResponseState::complete;
+}
+
+// A client blocks on the part that follows its own playlist, which may have come from the CDN. Its
+// request stays in requests_ if it gives up.
+bool Gateway::lags_client(const cmaf::StoredDocument& playlist) const {
+  return std::ranges::any_of(requests_, [&](const OpenRequest& open) {
+    const ObjectRequest& request = open.request;
+    return request.name == playlist.name && request.media_sequence &&
+           playlist.version <
+               cmaf::DocumentVersion{*request.media_sequence, request.part_index.value_or(0)};
+  });
 }
 
 void Gateway::forward_request(const OpenRequest& open) {

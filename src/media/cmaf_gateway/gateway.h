@@ -53,6 +53,7 @@ class Gateway {
   [[nodiscard]] ResponseState answer_from_store(OpenRequest& open);
   [[nodiscard]] ResponseState send_document(const OpenRequest& open,
                                             const cmaf::StoredDocument& document) const;
+  [[nodiscard]] bool lags_client(const cmaf::StoredDocument& playlist) const;
   void forward_request(const OpenRequest& open);
   [[nodiscard]] std::optional<UrlRewrite> find_rewrite(const OpenRequest& open) const;
   void record_requested_track(TimePoint now, const ObjectRequest& request);

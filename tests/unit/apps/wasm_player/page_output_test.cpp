@@ -105,6 +105,34 @@ TEST_F(PageOutputTest, GatewayLeavesAPlaylistReloadToTheCdnOnceThePlayerWaits) {
   EXPECT_EQ(count_answers(), 1);
 }
 
+TEST_F(PageOutputTest, GatewayServesNoPlaylistThatIsOlderThanThePlayersOwn) {
+  output.select_gateway(1s, 0s);
+  const auto store_playlist = [&](cmaf::DocumentVersion version) {
+    const Bytes document = cmaf::encode_document({"/a.m3u8", "#EXTM3U", version}, "");
+    Bytes payload;
+    append_object_record(payload, {.kind = RecordKind::document,
+                                   .object_id = derive_object_id("/a.m3u8"),
+                                   .body = document,
+                                   .is_last = true});
+    output.play_chunk({.payload = payload, .format = TrackFormat::cmaf});
+  };
+  const auto request_playlist = [&](const nlohmann::json& query) {
+    output.handle_gateway_message(
+        {{"type", "request"}, {"id", 8}, {"target", "/a.m3u8"}, {"query", query}, {"range", ""}});
+    return get_last_message()["type"];
+  };
+  const nlohmann::json no_query = nlohmann::json::object();
+  store_playlist({.sequence = 5, .part_count = 1});
+  request_playlist({{"_HLS_msn", "5"}, {"_HLS_part", "1"}});
+  EXPECT_EQ(request_playlist(no_query), "responseEnd");
+  request_playlist({{"_HLS_msn", "6"}, {"_HLS_part", "2"}});
+  EXPECT_EQ(request_playlist(no_query), "responseMissing");
+  store_playlist({.sequence = 6, .part_count = 1});
+  EXPECT_EQ(request_playlist(no_query), "responseMissing");
+  store_playlist({.sequence = 6, .part_count = 2});
+  EXPECT_EQ(request_playlist(no_query), "responseEnd");
+}
+
 TEST_F(PageOutputTest, GatewayFallsBackBeforeTheBufferRunsOutButNotBeforeItsDelay) {
   output.select_gateway(1s, 750ms);
   output.play_chunk({.format = TrackFormat::cmaf});
