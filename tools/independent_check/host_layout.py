@@ -81,7 +81,12 @@ class Layout:
             keys = {"mean_rate_kbps": rate_kbps, "buffer_kbit": int(rate_kbps * BUFFER_DURATION_S)}
             keys["input"] = f"udp://:{FIRST_INPUT_PORT + track}?sources={self.encoder_host}"
             tables.append(("[[origin.tracks]]", keys))
-        tables.append(("[settings]", {"expected_viewers": self.expected_viewers}))
+        # The capture knows each edge by one port.
+        settings: dict[str, object] = {
+            "expected_viewers": self.expected_viewers,
+            "edge_web_port": 0,
+        }
+        tables.append(("[settings]", settings))
         return "".join(f"{title}\n{format_toml(keys)}" for title, keys in tables)
 
     def write_files(self, binary: Path, directory: Path) -> None:
