@@ -135,6 +135,9 @@ struct PlayerUpdate {
   std::optional<QueueTicket> queue_ticket;   // The latest, until the player is admitted.
   bool is_first_join = false;  // The player has never been admitted. The edge chooses its track.
   std::optional<RepairRequest> repair;  // Equivalent to a separate message before this one.
+  std::uint32_t lost_stripe_count = 0;  // Live fog stripes that have ended since the last update.
+  // Set after a recent loss of fog stripes. The first chunk that a step down may replace.
+  SequenceNumber step_down_sequence;
 };
 
 // Why an edge does not queue a join.
@@ -190,6 +193,10 @@ struct EdgeStatus {
   // switch down at its latest keyframe.
   bool should_hold_keyframes = false;
   std::optional<QueueTicket> queue_ticket;  // For a queued player that has presented no valid one.
+  // The edge lacks the CPU time to replace the fog nodes that its players have just lost. A player
+  // that has lost one should switch down at once, and request only what it cannot do without.
+  // In a TrackSwitch it marks an offer that the player keeps until it has such a loss.
+  bool has_request_surge = false;
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track
@@ -207,6 +214,7 @@ struct RepairRefusal {
   std::vector<SequenceNumber> sequences;
   SequenceNumber expired_sequence;
   TrackId track_id;
+  bool has_request_surge = false;  // As in EdgeStatus.
 };
 
 // Player to edge, after a chunk failed verification.

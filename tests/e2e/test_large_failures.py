@@ -56,7 +56,6 @@ def test_viewers_step_down_without_a_skip(tmp_path, name):
     assert report["skip_free_fraction"] >= 0.98
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/step-down.md")
 def test_viewers_step_down_without_a_skip_on_the_servers_cpu_budget(tmp_path):
     """The cores per viewer are those of match-day-real-servers.toml."""
     budget = "[edges]\nedge_core_count = 0.039\nscheduler_core_count = 0.013\n"
@@ -67,8 +66,7 @@ def test_viewers_step_down_without_a_skip_on_the_servers_cpu_budget(tmp_path):
     report = run_bench(tmp_path, path, "--mode", "sim")[1]
     assert report["players"]["admitted"] > 200
     assert report["timeline"][30]["on_time_fraction"] == 1
-    if report["skip_free_fraction"] < 0.98:
-        raise OpenBugError(report["skip_free_fraction"])
+    assert report["skip_free_fraction"] >= 0.98
 
 
 def test_low_delay_setting_lowers_the_delay_and_gives_up_the_protection(tmp_path):

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "roles/edge/capacity/ledger.h"
+#include "roles/edge/capacity/surge_detector.h"
 #include "roles/edge/edge.h"
 #include "roles/edge/egress/egress_queue.h"
 #include "roles/edge/players/rollout.h"
@@ -81,6 +82,7 @@ struct EdgeContext {
   TrackSet tracks;
   EgressQueue queue;
   Ledger ledger;
+  SurgeDetector surge{config.rate_limit_ratio};
   const ContentKeyCache* content_keys = nullptr;  // Set before a track has a chunk.
   const StreamIndex* index = nullptr;             // Set before the first datagram.
   // The excess backlog at the start of a batch of decoded datagrams, which changes it little.

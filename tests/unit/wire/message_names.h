@@ -31,7 +31,8 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        stream_name, max_rate, playback_sequence, refused_count, corrupt_count,
                        is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
-                       index_requests, match, queue_ticket, is_first_join, repair))
+                       index_requests, match, queue_ticket, is_first_join, repair,
+                       lost_stripe_count, step_down_sequence))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -41,7 +42,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, start_age, takeover_age,
                        index_updates, match, is_outside_rollout, should_hold_keyframes,
-                       queue_ticket))
+                       queue_ticket, has_request_surge))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
@@ -53,7 +54,8 @@ BOOST_DESCRIBE_STRUCT(AudienceReport, (),
 BOOST_DESCRIBE_STRUCT(StripeRequest, (), (sequence, mask))
 BOOST_DESCRIBE_STRUCT(RepairRequest, (),
                       (requests, lease, is_catch_up, track_id, omitted_count, downlink_delay))
-BOOST_DESCRIBE_STRUCT(RepairRefusal, (), (retry_after, sequences, expired_sequence, track_id))
+BOOST_DESCRIBE_STRUCT(RepairRefusal, (),
+                      (retry_after, sequences, expired_sequence, track_id, has_request_surge))
 BOOST_DESCRIBE_STRUCT(AuditRequest, (), (sequence, stripe_indices, hashes, lease, track_id))
 BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_id))
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),

@@ -14,6 +14,8 @@ namespace {
 
 // Each tick checks the access of one slice of the sessions with direct stripes.
 constexpr PeerIndex access_slice_count = 10;
+// For a player that has an offer to step down.
+constexpr Duration surge_refusal_duration = 800ms;
 
 const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
   return update.stream_name.empty() && !config.stream_names.empty() ? config.stream_names.front()
@@ -24,6 +26,8 @@ const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate&
 
 void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
   if (!limiter_.accept_message(now, peer, message)) return;
+  if (now >= context_.stale_input_end_time)
+    context_.surge.add_input_delay(context_.config.get_input_delay());
   if (const RepairRequest* repair = find_repair_request(message)) {
     if (const EdgeTrack* track = context_.tracks.find_track(repair->track_id)) {
       handle_repair_request(context_, sessions_, now, peer, *repair,
@@ -298,6 +302,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (session.is_queued()) status.queue_ticket = queue_.make_ticket(session, update);
   if (session.is_queued() && !status.is_unavailable)
     status.referral_site_id = queue_.take_referral(session);
+  status.has_request_surge = context_.surge.has_surge(now);
   status.has_starved_players =
       context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
   if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
@@ -337,12 +342,19 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
       session.track->has_live_stream() &&
       limit_track(*session.track, session.max_rate, session.excluded_track_ids)->mean_rate <
           session.track->mean_rate;
+  if (!session.is_settling(now)) context_.surge.add_lost_stripes(update.lost_stripe_count);
   session.fog_stripe_count =
       std::min(update.fog_stripe_count,
                is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);
   session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
   sessions_.update_reservations(now, peer);
-  allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
+  const StripeMask mask = update.direct_mask & all_data_stripes_mask;
+  if (count_stripes(mask) > count_stripes(session.direct_mask) &&
+      switcher_.has_offered_step_down(now, peer, update.step_down_sequence)) {
+    session.refusal_end_time = now + surge_refusal_duration;
+  } else {
+    allocator_.request_stripes(now, peer, mask, demand);
+  }
   if (update.is_discovery_complete &&
       (std::exchange(session.is_searching, false) || !session.is_streaming())) {
     sessions_.apply_event(now, peer, event::CompleteDiscovery{});
@@ -402,6 +414,8 @@ void PlayerService::run_tick(TimePoint now) {
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   check_access_slice(now);
+  context_.surge.run_tick(now, context_.ledger.get_lease_count());
+  switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
     if (matches_.is_in_break(*sessions_.get_session(*peer).track) || !has_access(now, *peer)) {

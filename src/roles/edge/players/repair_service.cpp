@@ -69,7 +69,8 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
   RepairRefusal refusal{
       .retry_after = repair_refusal_duration,
       .expired_sequence = std::min(last_sequence, track->store.get_expired_sequence()),
-      .track_id = track->id};
+      .track_id = track->id,
+      .has_request_surge = context.surge.has_surge(now)};
   for (const auto& [sequence, requested_mask] : request.requests) {
     if (requested_mask == 0) {
       context.queue.cancel_repair(peer, {track->id, sequence});

@@ -15,9 +15,12 @@ constexpr Duration max_successor_age = 600ms;
 // An encoder that lags by more than the ladder may must still not repeat a moment.
 constexpr std::int64_t successor_skew_ratio = 3;
 constexpr Duration max_position_age = 100ms;
-constexpr double max_deferral_ratio = 0.5;  // Of the playout deadline.
-constexpr Duration switch_duration = 1s;    // A switch takes about this much stream from the edge.
-constexpr double switching_share = 0.5;     // Of the spare capacity. Repairs need the rest.
+constexpr double max_deferral_ratio = 0.5;        // Of the playout deadline.
+constexpr double max_step_down_age_ratio = 0.65;  // Of the playout deadline.
+// Each tick serves one slice of the sessions, so that the offers do not delay the feeds.
+constexpr PeerIndex step_down_slice_count = 4;
+constexpr Duration switch_duration = 1s;  // A switch takes about this much stream from the edge.
+constexpr double switching_share = 0.5;   // Of the spare capacity. Repairs need the rest.
 
 // The successor of a stopped track's last published chunk, which the edge itself may lack.
 std::optional<SequenceNumber> find_stopped_end(const StreamIndex& index, TrackId track_id) {
@@ -224,6 +227,45 @@ void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& t
   context_.send_message(peer, message);
 }
 
+void TrackSwitcher::offer_step_downs(TimePoint now) {
+  if (!context_.surge.has_surge(now)) return step_down_sequences_.clear();
+  const Duration deadline = context_.settings.playout_deadline;
+  std::map<const EdgeTrack*, std::vector<SwitchPosition>> positions;
+  for (const auto& [id, track] : context_.tracks.get_tracks()) {
+    if (!track.has_live_stream() || &track == track.stream->renditions.back()) continue;
+    SequenceNumber first_sequence;
+    while (const auto position = track.switch_points.find_common_point(
+               track.stream->renditions.back()->switch_points, first_sequence,
+               now - scale_duration(deadline, max_step_down_age_ratio),
+               scale_duration(deadline, max_start_age_ratio))) {
+      positions[&track].push_back(*position);
+      first_sequence = position->end_sequence.get_next();
+    }
+  }
+  step_down_sequences_.resize(sessions_.get_direct_grants().size());
+  step_down_slice_index_ = (step_down_slice_index_ + 1) % step_down_slice_count;
+  for (PeerIndex peer = step_down_slice_index_; peer < step_down_sequences_.size();
+       peer += step_down_slice_count) {
+    const EdgeSession& session = sessions_.get_session(peer);
+    const auto entry = positions.find(session.track);
+    if (entry == positions.end() || !session.is_streaming() || !session.is_home) continue;
+    for (const auto& [end_sequence, start_sequence] : entry->second) {
+      if (end_sequence <= step_down_sequences_[peer]) continue;
+      step_down_sequences_[peer] = end_sequence;
+      send_offer(now, peer, *session.track->stream->renditions.back(),
+                 {.previous_track_id = session.track->id,
+                  .end_sequence = end_sequence,
+                  .status = {.start_sequence = start_sequence, .has_request_surge = true}});
+    }
+  }
+}
+
+bool TrackSwitcher::has_offered_step_down(TimePoint now, PeerIndex peer,
+                                          SequenceNumber sequence) const {
+  return context_.surge.has_surge(now) && sequence.is_set() && peer < step_down_sequences_.size() &&
+         step_down_sequences_[peer] >= sequence;
+}
+
 void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& track) {
   EdgeSession& session = sessions_.get_session(peer);
   if (session.track == &track) return;
@@ -249,6 +291,7 @@ void TrackSwitcher::cancel_switch(PeerIndex peer) {
 void TrackSwitcher::remove_player(PeerIndex peer) {
   cancel_switch(peer);
   pending_offers_.erase(peer);
+  if (peer < step_down_sequences_.size()) step_down_sequences_[peer] = {};
 }
 
 // A switch point is complete when the second of its two chunks arrives. The player's last reported

@@ -44,6 +44,12 @@ class TrackSwitcher {
   // follows at the next one.
   void offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                         std::uint64_t stream_id);
+  // Call in each tick. During a request surge, it offers every player the lowest rendition at each
+  // recent keyframe. A player keeps these offers, and takes one once it loses fog nodes.
+  void offer_step_downs(TimePoint now);
+  // True if offer_step_downs has named a keyframe from `sequence` on, which must be set.
+  [[nodiscard]] bool has_offered_step_down(TimePoint now, PeerIndex peer,
+                                           SequenceNumber sequence) const;
   // Call when the player names `track`. If that is a change, its direct stripes end.
   void set_track(TimePoint now, PeerIndex peer, const EdgeTrack& track);
   void cancel_switch(PeerIndex peer);
@@ -96,6 +102,9 @@ class TrackSwitcher {
   std::map<PeerIndex, PendingSwitch> pending_switches_;
   std::map<PeerIndex, PendingOffer> pending_offers_;
   std::map<TrackId, MissingEnd> missing_ends_;
+  // By PeerIndex, during a request surge: the keyframe of the latest offer of offer_step_downs.
+  std::vector<SequenceNumber> step_down_sequences_;
+  PeerIndex step_down_slice_index_ = 0;
   ByteRate spare_rate_;
   TimePoint switching_end_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;

@@ -21,10 +21,23 @@ constexpr Duration unavailable_duration = 2 * failed_edge_interval;
 constexpr Duration stalled_probe_interval = 300ms;
 constexpr Duration max_probe_interval = 800ms;
 constexpr Duration supply_report_interval = 100ms;
+// A further handshake would cost the edge as much as the renewals of two minutes.
+constexpr Duration standby_duration = 60s;
+constexpr Duration surge_duration = 2s;  // After the last message that reports a request surge.
+constexpr Duration surge_update_interval = 400ms;
+constexpr Duration switch_report_delay = 1s;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 // A scheduler's handshake and answer, a subscription, and the first stripe.
 constexpr std::int64_t fog_search_round_trip_count = 4;
 constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
+
+bool reports_surge(const Reception& reception) {
+  if (const auto* status = reception.find_message<EdgeStatus>()) return status->has_request_surge;
+  if (const auto* offer = reception.find_message<TrackSwitch>())
+    return offer->status.has_request_surge;
+  const auto* refusal = reception.find_message<RepairRefusal>();
+  return refusal != nullptr && refusal->has_request_surge;
+}
 
 }  // namespace
 
@@ -80,6 +93,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   }
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;
+  if (reports_surge(reception)) edge.surge_end_time = now + surge_duration;
   if (reception.event == ChannelEvent::reset) {
     // The edge may still hold the direct stripes, so the next update asks for the same.
     edge.is_lease_confirmed = false;
@@ -302,6 +316,7 @@ DirectPlanner::Masks EdgeClient::plan_stripes(TimePoint now, const FogSupply& su
       now - get_discovery_start_time() +
               fog_search_round_trip_count * timeline_.get_stream().get_min_rtt() >
           scale_duration(config_.cluster->settings.playout_deadline, max_fog_search_ratio);
+  if (is_replaced(get_track_id(), timeline_.get_stream().get_confirmed_sequence())) return {};
   DirectPlanner::Masks masks =
       is_discovery_complete_ || is_search_slow
           ? planner_.plan_stripes(now, edges_, supply,
@@ -331,8 +346,17 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   // Failed edges that rank above the home edge are polled, so that the player can return.
   const bool needs_supply = is_home || edge.has_shortfall;
   if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
-      !edge.is_awaiting_status)
-    return close_if_idle(now, edge);
+      !edge.is_awaiting_status) {
+    if (now >= standby_end_time_ || !edge.is_established() || index != edges_.find_second_edge(now))
+      return close_if_idle(now, edge);
+    if (now - edge.get_request_time() > standby_renewal_interval) probe_edge(now, edge);
+    return;
+  }
+  if (edge.has_surge(now) && now - edge.get_request_time() < surge_update_interval &&
+      now < edge.next_request_time) {
+    return;
+  }
+  if (is_home && now < switch_report_time_ && (mask | edge.sent_mask) == 0) return;
   const bool has_new_supply =
       needs_supply && is_discovery_complete_ && is_supply_report_needed(edge) &&
       now - edge.get_request_time() > std::max(supply_report_interval, edge.get_backoff(now));
@@ -360,19 +384,23 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
         // Edges refuse every request of a line that is below the lowest rendition.
         .downlink_delay = is_downlink_slow_ ? config_.cluster->settings.playout_deadline
                                             : queue_weight * downlink_delay_};
+    bool is_repeated = false;
     std::erase_if(batch, [&](const QueuedRepair& queued) {
       if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
           message.requests.size() == max_count) {
         return false;
       }
       message.requests.push_back(queued.request);
+      is_repeated |= queued.is_repeated;
       requested_count_ += count_stripes(queued.request.mask);
       return true;
     });
     // A window already limits the requests on a narrow line, and those after a join or a switch.
     if (is_discovery_complete_ && !is_downlink_narrow()) budget_.record_request(now);
+    // An edge with queued input drops separate requests, but no update.
+    const bool may_be_shed = is_repeated && edge.is_home && edge.has_surge(now);
     // The update takes at most the other half of the message.
-    if (can_advance_update(now, edge, max_update_advance) &&
+    if ((may_be_shed || can_advance_update(now, edge, max_update_advance)) &&
         message.requests.size() <= max_count / 2) {
       message.track_id = track_id;
       edge.use_time = now;
@@ -385,6 +413,8 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
 
 void EdgeClient::restart_sessions(TimePoint now) {
   track_time_ = now;
+  // The edge first needs its CPU time for the players that lack stripes.
+  if (has_surge(now)) switch_report_time_ = now + random_.add_jitter(switch_report_delay);
   restart_discovery();
   for (EdgeConnection& edge : edges_) {
     if (edge.is_home || (edge.granted_mask | edge.held_mask | edge.sent_mask) != 0) {
@@ -405,6 +435,7 @@ void EdgeClient::restart_discovery() {
 }
 
 void EdgeClient::connect_second_edge(TimePoint now) {
+  standby_end_time_ = now + standby_duration;
   // Edges often fail together, and no time is left to try them in turn.
   const bool has_failure =
       std::ranges::any_of(edges_, [&](const EdgeConnection& edge) { return edge.is_silent(now); });
@@ -468,7 +499,9 @@ void EdgeClient::close_if_idle(TimePoint now, EdgeConnection& edge) {
 }
 
 void EdgeClient::probe_edge(TimePoint now, EdgeConnection& edge) {
-  if (!edge.is_awaiting_status && now - edge.get_request_time() > stalled_probe_interval) {
+  if (!edge.is_awaiting_status &&
+      now - edge.get_request_time() >
+          (edge.has_surge(now) ? max_probe_interval : stalled_probe_interval)) {
     send_update(now, edge);
   }
 }
@@ -551,7 +584,11 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
         !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
   }
   update.match = match_;
-  if (edge.is_home) add_playback_report(now, edge, update);
+  if (edge.is_home) {
+    add_playback_report(now, edge, update);
+    update.lost_stripe_count = std::exchange(lost_stripe_count_, 0);
+    update.step_down_sequence = step_down_sequence_;
+  }
   // An edge that has restarted must grant again what the player relies on.
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);

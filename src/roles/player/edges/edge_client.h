@@ -14,6 +14,7 @@ struct QueuedRepair {
   std::size_t edge_index = 0;
   bool is_catch_up = false;
   StripeRequest request;
+  bool is_repeated = false;  // An earlier request has timed out.
 };
 using RepairBatch = std::vector<QueuedRepair>;
 
@@ -70,6 +71,18 @@ class EdgeClient {
     playback_sequence_ = playback_sequence;
     return std::exchange(max_rate_, max_rate) != max_rate;
   }
+  void add_lost_stripes(std::uint32_t stripe_count) { lost_stripe_count_ += stripe_count; }
+  // `step_down_sequence` is that of the next updates. During a request surge, a switch is about to
+  // replace the track's chunks from `replaced_sequence` on, if that is set.
+  void describe_step_down(SequenceNumber step_down_sequence, SequenceNumber replaced_sequence) {
+    step_down_sequence_ = step_down_sequence;
+    replaced_sequence_ = replaced_sequence;
+  }
+  [[nodiscard]] bool is_replaced(TrackId track_id, SequenceNumber sequence) const {
+    return replaced_sequence_.is_set() && sequence >= replaced_sequence_ &&
+           track_id == get_track_id();
+  }
+  [[nodiscard]] bool has_surge(TimePoint now) const { return edges_.get_current().has_surge(now); }
   // Moves the sessions to the track of a new subscription, which ends all direct stripes.
   void restart_sessions(TimePoint now);
 
@@ -150,8 +163,13 @@ class EdgeClient {
   bool is_downlink_slow_ = false;
   Duration downlink_delay_{};
   TimePoint track_time_ = infinite_past;  // Of the last restart_sessions.
+  TimePoint switch_report_time_ = infinite_past;
   Bitrate max_rate_ = config_.max_rate;
   SequenceNumber playback_sequence_;
+  SequenceNumber step_down_sequence_;
+  SequenceNumber replaced_sequence_;
+  std::uint32_t lost_stripe_count_ = 0;         // Since the last update to the home edge.
+  TimePoint standby_end_time_ = infinite_past;  // Until then, the second edge's channel stays open.
   // Of the latest update with totals, which went to the edge of report_site_id_.
   PlaybackTotals reported_totals_;
   std::optional<std::uint32_t> report_site_id_;

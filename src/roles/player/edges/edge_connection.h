@@ -62,6 +62,7 @@ struct EdgeConnection : SiteConnection {
   bool has_shortfall = false;
   TimePoint repair_refusal_end_time = infinite_past;
   TimePoint repair_timeout_time = infinite_past;  // A repair was neither received nor refused.
+  TimePoint surge_end_time = infinite_past;       // See EdgeStatus::has_request_surge.
 
   // Hides SiteConnection::is_usable.
   [[nodiscard]] bool is_usable(TimePoint now) const {
@@ -92,9 +93,10 @@ struct EdgeConnection : SiteConnection {
   // Statuses bypass the egress queue, so a lack of
   // bandwidth neither delays them nor lengthens the retry time of its refusals.
   [[nodiscard]] bool lacks_cpu_time(TimePoint now) const {
-    return get_backoff(now) - min_overload_delay > min_rtt ||
+    return has_surge(now) || get_backoff(now) - min_overload_delay > min_rtt ||
            repair_refusal_end_time > now + min_overload_delay;
   }
+  [[nodiscard]] bool has_surge(TimePoint now) const { return now < surge_end_time; }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
     return sequence > grant_sequence ? granted_mask : previous_mask;
   }

@@ -28,10 +28,12 @@ constexpr double late_edge_ratio = 0.08;  // Of the edge's queue.
 constexpr std::size_t min_unrefused_loss_count = 3;
 // The delay of the output must not alternate with the load of the edge.
 constexpr Duration guard_duration = 60s;
+constexpr Duration delayed_release_lifetime = 3s;
 
 // A congested link loses most answers.
 constexpr Duration congested_poll_interval = 50ms;
 constexpr Duration poll_interval = 250ms;
+constexpr Duration surge_poll_interval = 400ms;
 
 // No edge can readmit a player to a track that has been removed, so it switches while it waits.
 bool may_take_offer(const PlayerLease& lease, const TrackSwitch& offer) {
@@ -93,6 +95,8 @@ void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
   // report the position that a restarted edge needs for its offer.
   has_ladder_ = true;
   if (offer.end_sequence < timeline_.get_current().get_start().get_playback_position()) return;
+  if (offer.status.has_request_surge)
+    return step_down_offers_.push_back({offer, now, edge.get_rtt(), now});
   // A repetition names newer chunks of the target, or a later end of a stopped track.
   if (offer_ && (offer.status.track_id != offer_->message.status.track_id ||
                  offer.status.start_sequence != offer_->message.status.start_sequence ||
@@ -103,6 +107,28 @@ void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
       Offer{offer, now, edge.get_rtt(), offer_ ? offer_->first_receive_time : now});
   state_ = SwitchState::offered;
   hold_keyframe(now);
+}
+
+void RenditionSwitcher::select_step_down_offer(TimePoint now) {
+  std::erase_if(step_down_offers_, [&](const Offer& offer) {
+    return offer.message.previous_track_id != client_.get_track_id() ||
+           offer.message.end_sequence < get_first_guarded_sequence() ||
+           now - offer.receive_time > settings_.playout_deadline;
+  });
+  if (step_down_offers_.empty() || !rendition_.is_short || timeline_.find_previous() != nullptr ||
+      (offer_ && offer_->message.status.track_id == step_down_offers_[0].message.status.track_id)) {
+    return;
+  }
+  // The latest keyframe that no missing chunk precedes leaves the most time.
+  const SequenceNumber unready_sequence = timeline_.get_assembler().get_unready_sequence();
+  const auto get_rank = [&](const Offer& offer) {
+    const SequenceNumber sequence = offer.message.end_sequence;
+    return std::pair{std::max(sequence, unready_sequence), ~sequence.value};
+  };
+  const auto best = std::ranges::min_element(step_down_offers_, {}, get_rank);
+  offer_ = std::make_unique<Offer>(*best);
+  offer_->first_receive_time = now;
+  step_down_offers_.erase(best);
 }
 
 void RenditionSwitcher::handle_status(TimePoint now, const EdgeConnection& edge,
@@ -152,6 +178,7 @@ bool RenditionSwitcher::run_tick(TimePoint now) {
   for (const EdgeConnection& edge : client_.get_edges())
     link_.record_repair_timeout(edge.repair_timeout_time);
   if (has_ladder_) update_limit(now);
+  select_step_down_offer(now);
   const bool has_switched = offer_ && answer_offer(now, *offer_);
   if (has_switched) update_limit(now);
   const bool is_measuring = !link_.is_measured() && !timeline_.has_released();
@@ -184,8 +211,10 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   const Duration max_delay =
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
-  losses_.record_supply(now, timeline_.get_fog().get_supply().live.count());
-  rendition_.is_raise_recent = now - raise_time_ < settings_.playout_deadline;
+  client_.add_lost_stripes(
+      losses_.record_supply(now, timeline_.get_fog().get_supply().live.count()));
+  rendition_.is_raise_recent =
+      now - raise_time_ < settings_.playout_deadline && !client_.has_surge(now);
   rendition_.is_short = !rendition_.is_starved && must_step_down(now, is_refused);
   // Only a lowered player has left room on its nodes. Other nodes' slots may be free because they
   // are late.
@@ -216,6 +245,10 @@ bool RenditionSwitcher::must_step_down(TimePoint now, bool is_refused) const {
       delay > scale_duration(deadline, blocked_delay_ratio) ||
       (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
   const std::size_t loss_count = losses_.count_recent_losses();
+  // A viewer is lowered only after a refusal or a delay of its own. See docs/promises.md.
+  const bool was_delayed = now - delayed_release_time_ < delayed_release_lifetime;
+  if (client_.has_surge(now) && find_step_down_sequence().is_set() && (is_refused || was_delayed))
+    return true;
   if (!is_due || loss_count == 0 || (now >= guard_end_time_ && !settings_.low_delay)) return false;
   // Replacements that a scheduler has named have the missing chunks too.
   const bool awaits_replacements =
@@ -376,6 +409,8 @@ SequenceNumber RenditionSwitcher::guard_keyframe(TimePoint now,
         now - *origin_time >
             scale_duration(deadline, is_at_risk ? max_risk_guard_ratio : max_guard_ratio)) {
       first_guarded_sequence_ = successor;
+      if (!offer_ && now - *origin_time > scale_duration(deadline, step_down_age_ratio))
+        delayed_release_time_ = now;
     }
     if (state_ == SwitchState::steady &&
         now - *origin_time > scale_duration(deadline, max_fresh_age_ratio))
@@ -384,18 +419,39 @@ SequenceNumber RenditionSwitcher::guard_keyframe(TimePoint now,
   return std::max(first_switch_sequence_, first_guarded_sequence_);
 }
 
+SequenceNumber RenditionSwitcher::find_step_down_sequence() const {
+  const bool has_losses = losses_.count_recent_losses() > 0;
+  // A narrow line would need too long to fetch the lowest rendition from an old keyframe.
+  const bool can_step_down = has_lower_rendition_ && !client_.is_downlink_narrow();
+  return can_step_down && has_losses ? get_first_guarded_sequence() : SequenceNumber{};
+}
+
+SequenceNumber RenditionSwitcher::get_first_guarded_sequence() const {
+  return std::max({timeline_.get_current().get_start().get_playback_position(),
+                   first_switch_sequence_, first_guarded_sequence_});
+}
+
+SequenceNumber RenditionSwitcher::find_replaced_sequence(TimePoint now) const {
+  if (!client_.has_surge(now) || !is_switch_urgent()) return {};
+  if (offer_) return offer_->message.end_sequence;
+  const ChunkAssembler& assembler = timeline_.get_assembler();
+  return assembler.find_held_origin_time() ? assembler.get_next_sequence() : SequenceNumber{};
+}
+
 void RenditionSwitcher::request_switch(TimePoint now) {
   const bool has_changed = client_.set_rendition_request(
       limit_.max_rate,
       std::max({timeline_.get_current().get_start().get_playback_position(), first_switch_sequence_,
                 is_switch_urgent() ? first_guarded_sequence_ : first_waiting_sequence_}));
+  client_.describe_step_down(find_step_down_sequence(), find_replaced_sequence(now));
   if (state_ >= SwitchState::offered || !client_.get_lease().is_active()) return;
   EdgeConnection& edge = client_.get_edges().get_current();
   if (needs_lower_rendition()) {
     edge.expedite_request(now, has_changed ? 0us
                                : limit_.reason == SwitchReason::slow_downlink
                                    ? congested_poll_interval
-                                   : poll_interval);
+                               : client_.has_surge(now) ? surge_poll_interval
+                                                        : poll_interval);
   } else if ((is_switch_announced_ && hold_time_) ||
              (has_changed && rendition_.current_rate < rendition_.admitted_rate)) {
     edge.expedite_request(now, poll_interval);

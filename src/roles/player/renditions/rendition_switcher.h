@@ -46,6 +46,8 @@ class RenditionSwitcher {
 
   void handle_status(TimePoint now, const EdgeConnection& edge, const EdgeStatus& status);
   void handle_offer(TimePoint now, const EdgeConnection& edge, const TrackSwitch& offer);
+  // Moves the best of step_down_offers_ to offer_, if the player must step down.
+  void select_step_down_offer(TimePoint now);
   void set_rendition(const CatalogTrack& track, SwitchReason reason);
   // Tells FogSources how much of a slot a stripe of `track` takes.
   void describe_track(const CatalogTrack& track);
@@ -68,6 +70,11 @@ class RenditionSwitcher {
     return needs_lower_rendition() && limit_.reason != SwitchReason::ceiling &&
            limit_.reason != SwitchReason{};
   }
+  // The first chunk that an urgent switch may replace.
+  [[nodiscard]] SequenceNumber get_first_guarded_sequence() const;
+  // These two give the arguments of EdgeClient::describe_step_down.
+  [[nodiscard]] SequenceNumber find_step_down_sequence() const;
+  [[nodiscard]] SequenceNumber find_replaced_sequence(TimePoint now) const;
   void request_switch(TimePoint now);
   [[nodiscard]] bool needs_lower_rendition() const {
     return limit_.excludes_rate(rendition_.current_rate) && has_lower_rendition_;
@@ -80,6 +87,7 @@ class RenditionSwitcher {
   LinkEstimator& link_;
   SwitchState state_ = SwitchState::steady;
   std::unique_ptr<Offer> offer_;
+  std::vector<Offer> step_down_offers_;  // Those of a request surge, which the player may not need.
   RenditionState rendition_;
   RateLimit limit_;
   bool has_ladder_ = false;  // The stream has had several renditions.
@@ -88,7 +96,8 @@ class RenditionSwitcher {
   SequenceNumber first_switch_sequence_;   // No switch replaces an earlier keyframe.
   SequenceNumber first_waiting_sequence_;  // Only an urgent switch replaces an earlier one.
   SequenceNumber first_guarded_sequence_;
-  TimePoint guard_end_time_ = infinite_past;  // See EdgeStatus::should_hold_keyframes.
+  TimePoint guard_end_time_ = infinite_past;        // See EdgeStatus::should_hold_keyframes.
+  TimePoint delayed_release_time_ = infinite_past;  // Of a keyframe, after half of the deadline.
   SourceLosses losses_;
   TimePoint raise_time_ = infinite_past;  // Set if the last switch was above the entitlement.
   bool has_stepped_down_ = false;

@@ -22,6 +22,7 @@ void RepairScheduler::run_tick(TimePoint now) {
   if (!assembler_.is_started()) return;
   outstanding_count_ = count_outstanding_stripes(now);
   for (auto& [sequence, chunk] : assembler_.get_chunks()) {
+    if (client_.is_replaced(stream_.get_track_id(), sequence)) break;
     if (chunk.is_known() && !chunk.header) schedule_chunk(now, sequence, chunk);
   }
   fog_.send_retransmit_requests(now);
@@ -41,8 +42,10 @@ bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& plan
   // The answer must arrive before the chunk needs a channel to the second edge.
   const DeadlineEstimator& deadlines = stream_.get_deadlines();
   const ChunkTiming timing = planned.chunk.get_timing(planned.repair.request.sequence);
-  return !deadlines.is_request_due(now, timing,
-                                   edges_.get_connect_horizon(now) + planned.timeout) &&
+  const TimePoint horizon = edges_[edges_.find_second_edge(now)].is_open()
+                                ? client_.get_request_horizon(now)
+                                : edges_.get_connect_horizon(now);
+  return !deadlines.is_request_due(now, timing, horizon + planned.timeout) &&
          deadlines.estimate_slack(now, timing) >
              scale_duration(settings_.playout_deadline, 1 - max_deferred_age_ratio);
 }
@@ -209,7 +212,8 @@ void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, Pendi
   // edge cannot afford. But however slow the edge has been, the timeout leaves time for more
   // attempts.
   const Duration slack = stream_.get_deadlines().estimate_slack(now, chunk.get_timing(sequence));
-  const Duration queue_wait = std::max(0us, std::min(edge.queue_delay, slack / 3));
+  const Duration queue_wait =
+      std::max(0us, edge.has_surge(now) ? slack / 3 : std::min(edge.queue_delay, slack / 3));
   // Catch-up waits at the edge, but on a narrow link a missing answer has more likely been dropped.
   const Duration catch_up_wait =
       is_catch_up && !limits_.window_size ? stream_.get_chunk_interval() : 0us;
@@ -219,7 +223,10 @@ void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, Pendi
   // A player that lacks a source may be refused, and then needs time to ask elsewhere.
   const bool is_deferrable = !is_catch_up && client_.get_planner().is_complete() &&
                              !limits_.window_size && is_repair_deferrable(chunk, missing_count);
-  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}}, chunk, timeout, is_deferrable});
+  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}, chunk.attempt_count > 0},
+                   chunk,
+                   timeout,
+                   is_deferrable});
   outstanding_count_ += missing_count;
 }
 
@@ -276,7 +283,8 @@ std::optional<std::size_t> RepairScheduler::choose_edge(TimePoint now, std::uint
   std::size_t index = edges_.get_current_index();
   // An edge that answers has the request in its queue, and asking another would duplicate it.
   if (now < edges_[index].repair_refusal_end_time ||
-      (attempt_count > 0 && (is_urgent || edges_[index].has_missed_response()))) {
+      (attempt_count > 0 && !edges_[index].has_surge(now) &&
+       (is_urgent || edges_[index].has_missed_response()))) {
     index = edges_.find_alternative(now, index);
   }
   return now < edges_[index].repair_refusal_end_time ? std::nullopt : std::optional{index};

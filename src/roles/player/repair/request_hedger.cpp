@@ -75,7 +75,9 @@ void RequestHedger::hedge_chunks(TimePoint now, TimePoint horizon, bool counts_g
     const ChunkTiming timing = chunk.get_timing(sequence);
     if (!chunk.is_known() || chunk.header || deadlines.has_expired(now, timing)) continue;
     chunk.evidence = std::max(chunk.evidence, SkipEvidence::not_due);
-    needs_second_edge |= deadlines.is_request_due(now, timing, edges_.get_connect_horizon(now));
+    const bool is_replaced = client_.is_replaced(stream.get_track_id(), sequence);
+    needs_second_edge |= deadlines.is_request_due(
+        now, timing, is_replaced ? horizon : edges_.get_connect_horizon(now));
     // Nothing is on its way to a line that is below the lowest rendition, so nothing is gained by
     // waiting.
     if (client_.is_downlink_slow() || deadlines.is_request_due(now, timing, horizon))
