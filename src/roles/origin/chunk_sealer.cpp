@@ -11,6 +11,8 @@ namespace {
 // leaves room for the ids that matches and restarts omit.
 constexpr int clock_ids_per_interval = 4;
 constexpr Duration min_clock_id_duration = 2s;  // The id must stay below those of generation 1.
+// After a longer outage, the origin may have missed a whole break, or have had a replacement.
+constexpr Duration max_resumed_outage = 30s;
 
 }  // namespace
 
@@ -22,6 +24,11 @@ void ChunkSealer::observe_key(TimePoint time, std::uint32_t key_id) {
   }
   key_id_ = key_id;
   key_start_time_ = time;
+}
+
+void ChunkSealer::resume_span(TimePoint chunk_time, const IndexRecord& span) {
+  const Duration interval = config_.cluster->settings.key_rotation_interval;
+  resumed_key_ = {span.key_id, span.match, chunk_time + std::min(max_resumed_outage, interval)};
 }
 
 Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header) {
@@ -57,8 +64,12 @@ std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
   const Duration id_duration = std::max(interval / clock_ids_per_interval, min_clock_id_duration);
   const auto clock_id = static_cast<std::uint32_t>(wall_time / id_duration);
   std::uint32_t key_id = key_id_.value_or(clock_id);
-  const bool is_first_key = !match_;
   const MatchId match = get_current_match(track_id);
+  if (!match_ && now < resumed_key_.expiry_time && key_id_ == resumed_key_.id &&
+      match == resumed_key_.match) {
+    match_ = match;
+  }
+  const bool is_first_key = !match_;
   const bool is_new_match = std::exchange(match_, match) != match;
   if (key_id_ && (is_new_match || now - key_start_time_ >= 2 * interval)) {
     // Edges have handed out the next key in advance.

@@ -3,6 +3,7 @@
 
 #include "roles/origin/chunker.h"
 #include "roles/origin/packing_monitor.h"
+#include "wire/record_chain.h"
 
 namespace fogrelay::origin {
 
@@ -17,8 +18,11 @@ class ChunkSealer {
     if (key_id == key_id_) key_start_time_ = std::min(key_start_time_, time);
   }
   // The leader is sealing `track_id` for the stream of this origin's configuration. Without this
-  // call, the sealer's first key is one that no viewer has, as is its first of each match.
+  // call or the next, the sealer's first key is one that no viewer has, as is its first of a match.
   void continue_match(TrackId track_id) { match_ = get_current_match(track_id); }
+  // Has the effect of continue_match after a short outage, if `span` still has the newest key and
+  // the current match. `span` is that of the log's last chunk, which arrived at `chunk_time`.
+  void resume_span(TimePoint chunk_time, const IndexRecord& span);
   // Completes `header`, in which the caller has set the predecessor, the origin time, the track and
   // the unpacked rates.
   [[nodiscard]] Bytes seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header);
@@ -28,6 +32,12 @@ class ChunkSealer {
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const { return packing_monitor_; }
 
  private:
+  struct ResumedKey {
+    std::uint32_t id = 0;
+    MatchId match;
+    TimePoint expiry_time = infinite_past;
+  };
+
   [[nodiscard]] std::uint32_t rotate_key(TimePoint now, TrackId track_id);
 
   const OriginConfig& config_;
@@ -37,6 +47,7 @@ class ChunkSealer {
   TimePoint key_start_time_;
   std::optional<MatchId> match_;  // Whose viewers have key_id_ and its successor, if known.
   TimePoint first_byte_time_;     // Of the previous draft.
+  ResumedKey resumed_key_;
   PackingMonitor packing_monitor_;
 };
 

@@ -256,6 +256,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       if (const IndexRecord* span = get_index().get_chain(track_id).find_newest_record())
         observe_key(now, track_id, span->key_id);
     }
+    for (auto& [track_id, publisher] : publishers_) publisher.resume_key(now);
     has_lost_disk_ = is_replicated() && chunk_count == 0;
     if (has_lost_disk_) unverified_epoch_ = 0;
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);

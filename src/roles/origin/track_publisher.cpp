@@ -96,6 +96,21 @@ TimePoint TrackPublisher::get_chunker_timeout() const {
   return timeout <= input_.get_shaper().get_oldest_arrival_time() ? timeout : infinite_future;
 }
 
+void TrackPublisher::resume_key(TimePoint now) {
+  if (services_.log.get_chunks().empty()) return;
+  const LoggedChunk& chunk = services_.log.get_chunks().rbegin()->second;
+  const TimePoint chunk_time{chunk.wall_time - services_.config.get_wall_clock_offset()};
+  const RecordChain& spans =
+      services_.chunk_log.get_index_log().get_index().get_chain(input_.get_track().id);
+  const auto span = spans.find_entry(chunk.header.sequence);
+  // A time in the future means that the wall clock was set back, so the age is unknown.
+  if (chunk_time <= now && span != spans.get_records().end() &&
+      span->second.key_id == chunk.header.key_id &&
+      span->second.match == spans.find_newest_record()->match) {
+    sealer_.resume_span(chunk_time, span->second);
+  }
+}
+
 void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time) {
   now_ = now;
   const TrackLog& log = services_.log;

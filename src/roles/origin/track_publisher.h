@@ -44,6 +44,8 @@ class TrackPublisher final : private InputListener {
   // Another origin has published `sequence`.
   void observe_publication(SequenceNumber sequence);
   void observe_key(TimePoint time, std::uint32_t key_id) { sealer_.observe_key(time, key_id); }
+  // Call once, after the log has been recovered. See ChunkSealer::resume_span.
+  void resume_key(TimePoint now);
   void continue_match() { sealer_.continue_match(input_.get_track().id); }
 
   // True if this origin has enough input to locate the newest published chunk in it.

@@ -46,6 +46,36 @@ TEST_F(ContentKeyTest, RestartedOriginUsesNoKeyOfItsLog) {
   EXPECT_EQ(seal_chunk_at(2s), 72);
 }
 
+TEST_F(ContentKeyTest, RestartedOriginResumesOnlyTheNewestKeyOfTheSameMatch) {
+  const auto restart_sealer = [&](std::uint32_t observed_id, Duration seal_time) {
+    sealer.emplace(config);
+    sealer->observe_key(TimePoint{1s}, observed_id);
+    sealer->resume_span(TimePoint{1s}, {.match = {derive_stream_id("main"), 0}, .key_id = 70});
+    return seal_chunk_at(seal_time);
+  };
+  EXPECT_EQ(restart_sealer(70, 30s), 70);
+  EXPECT_EQ(restart_sealer(70, 31s), 72);
+  EXPECT_EQ(restart_sealer(74, 2s), 76);
+  (*config.match_serials)[derive_stream_id("main")] = 1;
+  EXPECT_EQ(restart_sealer(70, 2s), 72);
+}
+
+TEST(RestartKeyTest, LoneOriginKeepsItsKeyOnlyWithinAMatch) {
+  for (const std::uint32_t serial : {0, 1, 2}) {
+    TestCluster cluster{{.origin_count = 1}};
+    cluster.run_for(6s);
+    cluster.kill_origin(0, fakes::DiskState::kept);
+    (*cluster.match_serials)[derive_stream_id("main")] = serial;
+    cluster.run_for(2s);
+    cluster.start_node(0);
+    cluster.run_for(4s);
+    const auto chunks = cluster.get_published_chunks();
+    const ChunkHeader& first = chunks.front()->header;
+    ASSERT_NE(chunks.back()->header.sequence.get_epoch(), first.sequence.get_epoch());
+    EXPECT_EQ(chunks.back()->header.key_id, first.key_id + (serial == 0 ? 0 : 2)) << serial;
+  }
+}
+
 TEST_F(ContentKeyTest, StandbyKeepsAKeyBelowThatOfTheWallClock) {
   sealer->observe_key(TimePoint{10h}, 70);
   sealer->continue_match({});
