@@ -40,7 +40,8 @@ class AccessChecker {
         }
       }
     }
-    for (const KeyGrant& grant : record_.access.key_grants) check_key_grant(grant);
+    const std::vector<KeyUse> key_uses = list_controlled_key_uses();
+    for (const KeyGrant& grant : record_.access.key_grants) check_key_grant(grant, key_uses);
     for (const FogNodeUse& use : record_.access.fog_node_uses) check_fog_node_use(use);
   }
 
@@ -121,7 +122,20 @@ class AccessChecker {
     }
   }
 
-  void check_key_grant(const KeyGrant& grant) {
+  // An origin that is cut off from all roles still seals chunks, but no control can reach it.
+  [[nodiscard]] std::vector<KeyUse> list_controlled_key_uses() const {
+    const std::vector<NodeDescription> origins = describe_origins(description_, record_);
+    std::vector<KeyUse> uses = record_.access.key_uses;
+    std::erase_if(uses, [&](const KeyUse& use) {
+      return std::ranges::all_of(origins, [&](const NodeDescription& origin) {
+        return is_failed_throughout(origin, use.time - enforcement_timeout,
+                                    use.time + description_.playout_deadline);
+      });
+    });
+    return uses;
+  }
+
+  void check_key_grant(const KeyGrant& grant, const std::vector<KeyUse>& uses) {
     const std::span<const SessionRecord> sessions = find_sessions(grant.player);
     const auto session = std::ranges::find(sessions, grant.player_id, &SessionRecord::player_id);
     if (session == sessions.end()) return;
@@ -135,7 +149,6 @@ class AccessChecker {
                               {grant.time - enforcement_timeout, grant.time})) {
       report_grant("revoked_account_got_key");
     }
-    const std::vector<KeyUse>& uses = record_.access.key_uses;
     const auto next = std::ranges::upper_bound(uses, KeyUse{grant.track, grant.key_id, never});
     if (next != uses.begin() && next[-1].track == grant.track && next[-1].key_id == grant.key_id &&
         is_after_last_match(session->get_account(), next[-1].time)) {

@@ -1,5 +1,7 @@
 #include "testing/checker/control_history.h"
 
+#include <utility>
+
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 
@@ -56,13 +58,19 @@ RunTime ControlHistory::find_propagation_time(const ControlReceipt& receipt, Nod
 
 std::vector<ControlPeriod> ControlHistory::list_periods(Control control) const {
   std::vector<ControlPeriod> periods;
+  bool is_set = false;  // By the previous command, whether or not a server received it.
   for (std::size_t index = 0; index < description_.commands.size(); ++index) {
     const ControlCommand& command = description_.commands[index];
-    if (!are_commands_received_[index] || !concerns_control(command, control)) continue;
-    if (!command.is_undo) {
+    if (!concerns_control(command, control)) continue;
+    const bool was_set = std::exchange(is_set, !command.is_undo);
+    if (!are_commands_received_[index]) continue;
+    // The harness's start-match has the serial after that of end-match, so it ends the match itself
+    // if no server has received end-match.
+    const bool ends_match = control.kind == ControlKind::end_match && was_set &&
+                            (periods.empty() || periods.back().undo_command_index);
+    if (!command.is_undo || ends_match)
       periods.push_back({.start = command.time, .command_index = index});
-      continue;
-    }
+    if (!command.is_undo) continue;
     for (ControlPeriod& period : periods) {
       if (period.undo_command_index) continue;
       period.undo_time = command.time;

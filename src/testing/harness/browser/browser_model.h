@@ -19,6 +19,11 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
+  // After a long pause the driver closes its connections, before the host asks is_connected.
+  void handle_resume(TimePoint now, Duration pause_duration) override {
+    driver_.set_time(now_ = now);
+    NodeProxy::handle_resume(now, pause_duration);
+  }
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({next_timeout_, NodeProxy::get_next_timeout(),
                      nat_probe_ ? nat_probe_->get_next_timeout() : infinite_future});
