@@ -6,10 +6,12 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+import pytest
 from cluster import wait_for_log, wait_for_playback
 from operator_commands import Operator
 from processes import stop_process, wait_until
 from stream_checks import assert_no_skips
+from test_step_down import FULL_CLUSTER
 from viewer_tokens import read_token_key, sign_token
 
 
@@ -20,6 +22,10 @@ def start_viewer(cluster, account):
 def read_records(operator, account, *arguments):
     output = operator.run_command("sessions", account, "--json", *arguments).stdout
     return [json.loads(line) for line in output.splitlines()]
+
+
+def count_recorded_plays(operator, account):
+    return sum(record["played"] for record in read_records(operator, account))
 
 
 def test_revocation_and_the_stream_limit_stop_only_their_player(start_cluster, stream_path):
@@ -85,3 +91,57 @@ def test_restart_keeps_the_admission_and_records_explain_skips(start_cluster, st
     assert read_records(operator, "another viewer") == []
     result = operator.run_command("sessions", "viewer", "--at", "25:00", check=False)
     assert 'time "25:00" is invalid' in result.stderr
+
+
+# An edge closes a channel after 7 s of silence, and the grace period is 15 s.
+@pytest.mark.parametrize("pause_duration_s", [2, 9, 20])
+def test_records_have_the_last_plays_of_an_account_that_a_paused_player_left(
+    start_cluster, stream_path, pause_duration_s
+):
+    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 0)
+    operator = Operator(cluster)
+    token_path = cluster.directory / "viewer.token"
+    token_path.write_text(cluster.issue_token("viewer", "--subject", "first"))
+    player = cluster.start_player(token_file=token_path)
+    wait_for_playback([player], 3)
+    wait_until(
+        lambda: len(player.read_events("play")) > count_recorded_plays(operator, "first") + 10,
+        "plays that no update has reported",
+    )
+    player.process.send_signal(signal.SIGSTOP)
+    token_path.write_text(cluster.issue_token("viewer", "--subject", "second"))
+    time.sleep(pause_duration_s)
+    player.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: count_recorded_plays(operator, "second"), "the second account's plays")
+    player.stop()
+
+    play_count = len(player.read_events("play"))
+    wait_until(
+        lambda: sum(count_recorded_plays(operator, name) for name in ("first", "second"))
+        == play_count,
+        f"records of {play_count} plays",
+        timeout_s=5,
+    )
+
+
+def test_records_count_only_the_plays_that_were_written_after_sigterm(start_cluster):
+    cluster = start_cluster(*FULL_CLUSTER)
+    operator = Operator(cluster)
+    players = {f"viewer-{index}": start_viewer(cluster, f"viewer-{index}") for index in range(12)}
+
+    def is_holding_keyframes(player):
+        return any(event["delay_ms"] > 400 for event in player.read_events("play")[60:])
+
+    wait_until(lambda: all(map(is_holding_keyframes, players.values())), "held keyframes", 60)
+    for player in players.values():
+        player.process.send_signal(signal.SIGTERM)
+        time.sleep(0.13)  # The signals cover a keyframe interval.
+    for player in players.values():
+        assert player.process.wait(timeout=30) == 0
+    play_counts = {account: len(player.read_events("play")) for account, player in players.items()}
+    wait_until(
+        lambda: {account: count_recorded_plays(operator, account) for account in players}
+        == play_counts,
+        f"records of {play_counts} plays",
+        timeout_s=5,
+    )

@@ -79,6 +79,8 @@ class PlayerOutput {
  public:
   virtual ~PlayerOutput() = default;
   virtual void play_chunk(const PlayedChunk& chunk) = 0;
+  // False once the output discards chunks. The player then neither reports nor counts them.
+  [[nodiscard]] virtual bool accepts_chunks() const { return true; }
   virtual void report_skip(SequenceNumber sequence, SkipReason reason) = 0;
   // Reports a skip behind the playback position: a later chunk has played, the player has left the
   // track, or the match has ended. It interrupts nothing, because a gap notice has preceded it.

@@ -63,17 +63,16 @@ void PlayOutput::play_chunk(const PlayedChunk& chunk) {
 }
 
 void PlayOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
-  if (has_ended_) {
-    return;
+  if (!has_ended_) {
+    splicer_.handle_skip(sequence);
+    cursor_.handle_skip();
+    if (server_) server_->report_skip();
   }
-  splicer_.handle_skip(sequence);
-  cursor_.handle_skip();
-  if (server_) server_->report_skip();
   log_skip(sequence, reason, "");
 }
 
 void PlayOutput::report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) {
-  if (!has_ended_) log_skip(sequence, reason, fmt::format(R"(, "track": {})", track_id.value));
+  log_skip(sequence, reason, fmt::format(R"(, "track": {})", track_id.value));
 }
 
 void PlayOutput::log_skip(SequenceNumber sequence, SkipReason reason,

@@ -31,6 +31,7 @@ class PlayOutput final : public PlayerOutput {
   explicit PlayOutput(const PlayOutputOptions& options);
 
   void play_chunk(const PlayedChunk& chunk) override;
+  [[nodiscard]] bool accepts_chunks() const override { return !has_ended_; }
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;

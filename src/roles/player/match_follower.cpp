@@ -14,6 +14,8 @@ namespace {
 constexpr Duration max_restart_delay = 5s;
 // An edge starts no session at a chunk that is older than the playout deadline plus this margin.
 constexpr Duration start_age_margin = 5s;
+// For the reset of a stale channel, a handshake and an update, before a change of account.
+constexpr Duration reconnect_timeout = 2s;
 
 class MatchFollower final : public Player, PlayerOutput {
  public:
@@ -30,7 +32,7 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
   void handle_timeout(TimePoint now) override {
-    if (std::exchange(has_new_account_, false)) change_account(now);
+    if (has_new_account_) try_change_account(now);
     log_.expire_overlap(now);
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
@@ -43,8 +45,9 @@ class MatchFollower final : public Player, PlayerOutput {
     if (!restart_time_) session_->handle_resume(now, pause_duration);
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    if (has_new_account_) return TimePoint{};
-    return restart_time_ ? *restart_time_ : session_->get_next_timeout();
+    if (has_new_account_ && (restart_time_ || !reconnect_deadline_)) return TimePoint{};
+    return restart_time_.value_or(
+        std::min(session_->get_next_timeout(), reconnect_deadline_.value_or(infinite_future)));
   }
   [[nodiscard]] bool can_defer_input() const override {
     return !restart_time_ && session_->can_defer_input();
@@ -80,7 +83,11 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
  private:
-  void change_account(TimePoint now) {
+  void try_change_account(TimePoint now) {
+    if (!reconnect_deadline_) reconnect_deadline_ = now + reconnect_timeout;
+    if (!restart_time_ && now < *reconnect_deadline_ && session_->is_channel_stale(now)) return;
+    has_new_account_ = false;
+    reconnect_deadline_.reset();
     if (!restart_time_) end_session(now);
     previous_lease_.clear();
     restart_time_ = now;
@@ -136,7 +143,8 @@ class MatchFollower final : public Player, PlayerOutput {
   SessionFactory create_session_;
   std::optional<std::uint64_t> account_;  // From hash_token_subject.
   bool has_new_account_ = false;
-  bool has_ended_ = false;  // As last reported.
+  std::optional<TimePoint> reconnect_deadline_;  // For the session of the previous account.
+  bool has_ended_ = false;                       // As last reported.
   bool is_session_obsolete_ = false;
   Bytes previous_lease_;
   std::optional<TimePoint> restart_time_;  // Set while session_ is shut down.

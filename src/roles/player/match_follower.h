@@ -11,6 +11,8 @@ class Session : public Player {
  public:
   // The newest lease that an edge has issued. It is empty if there is none.
   [[nodiscard]] virtual Bytes get_lease() const = 0;
+  // True if the home edge may have closed the channel that would carry the session's last counts.
+  [[nodiscard]] virtual bool is_channel_stale(TimePoint /*now*/) const { return false; }
   // True once the home edge has asked the player to leave, because of `set-rollout`.
   [[nodiscard]] virtual bool is_outside_rollout() const { return false; }
 };

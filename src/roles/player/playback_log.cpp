@@ -29,6 +29,8 @@ void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header
   if (needs_keyframe_ && !chunk.random_access_offset) return;
   advance_position(chunk.sequence);
   resolve_ranges(stream);
+  is_closed_ |= !output_.accepts_chunks();
+  if (is_closed_) return;
   resume_sequences_.clear();
   chunk.track_id = track_id_;
   chunk.can_switch = can_switch_;
@@ -180,6 +182,10 @@ void PlaybackLog::clear_position() {
   late_end_ = unbounded_end;
 }
 
+bool PlaybackLog::awaits_match_end() const {
+  return std::ranges::any_of(missed_.get_ranges(), &MissedRange::awaits_match_end);
+}
+
 bool PlaybackLog::has_played_media(const ChunkHeader& header) const {
   if (!overlap_end_time_ || !played_media_time_ || !header.switch_point ||
       header.track_id == played_track_id_) {
@@ -250,6 +256,7 @@ void PlaybackLog::emit_skips(const MissedRange& range) {
 }
 
 void PlaybackLog::emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause cause) {
+  if (is_closed_) return;
   ++counters_.skipped_count;
   ++counters_.evidence_counts.at(static_cast<std::size_t>(cause.evidence));
   counters_.refused_skip_count += cause.reason == SkipReason::refused ? 1 : 0;

@@ -66,6 +66,8 @@ class PlaybackLog {
   // No chunk is due until the next play or skip, because the match has ended or access is denied.
   void clear_position();
 
+  // True from end_match until the index has named the last chunk of that match.
+  [[nodiscard]] bool awaits_match_end() const;
   // True if the previous session has played, in another rendition, the start of that chunk.
   [[nodiscard]] bool has_played_media(const ChunkHeader& header) const;
   // True if the index puts `sequence` before the start of the match.
@@ -122,6 +124,7 @@ class PlaybackLog {
   bool is_position_inherited_ = false;         // The present session has released nothing.
   bool has_discontinuity_ = false;  // The next played chunk does not continue the output.
   bool needs_keyframe_ = false;
+  bool is_closed_ = false;  // The log ends before the first chunk that the output did not accept.
 };
 
 }  // namespace fogrelay::player
