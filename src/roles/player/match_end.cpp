@@ -1,5 +1,7 @@
 #include "roles/player/match_end.h"
 
+#include <utility>
+
 namespace fogrelay::player {
 
 void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
@@ -10,14 +12,20 @@ void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStat
     return;
   }
   edge.match_end_time = now;
+  if (status.origin_silence > settings_.playout_deadline / 2) isolation_time_ = now;
   if (!report_time_ && is_report_confirmed(now)) report_time_ = now;
   if (status.track_id != client_.get_track_id()) return;
+  timeline_.get_stream().add_keys(status.keys);
   // Both are chunks of the session's match.
   timeline_.get_stream().add_match_sequence(status.latest_sequence);
   timeline_.get_stream().add_expired_sequence(status.expired_sequence);
 }
 
 bool MatchEnd::run_tick(TimePoint now) {
+  if (record_deadline_) return now >= *record_deadline_ || !expects_record(now);
+  // The report of a break may arrive together with the admission to the next match.
+  const PlayerLease& lease = client_.get_lease();
+  if (lease.is_active() && report_time_ <= lease.get_admission_time()) report_time_.reset();
   const IndexRecord* record = find_end_record();
   if (record == nullptr && !report_time_) return false;
   if (record != nullptr) {
@@ -33,8 +41,22 @@ bool MatchEnd::run_tick(TimePoint now) {
     return false;
   }
   timeline_.end_match(now);
-  report_time_.reset();  // A session that started in the break waits for the next match.
-  return true;
+  // A session that started in the break waits for the next match.
+  const TimePoint report_time = std::exchange(report_time_, std::nullopt).value_or(now);
+  if (record != nullptr || !expects_record(now)) return true;
+  // A recorder may stop at PlayerNotice::ended, so that notice waits for the last skips.
+  timeline_.get_assembler().set_paused(true);
+  record_deadline_ = report_time + settings_.grace_period;
+  return false;
+}
+
+bool MatchEnd::expects_record(TimePoint now) const {
+  // An edge that had the origin has shown that the encoder stopped before the end of the match.
+  const bool has_input_stopped =
+      timeline_.get_stream().get_status_bound() >
+      timeline_.get_assembler().get_progress_time() + settings_.playout_deadline;
+  return client_.get_lease().is_active() && timeline_.get_log().awaits_match_end() &&
+         !has_input_stopped && now < isolation_time_ + max_retry_after;
 }
 
 const IndexRecord* MatchEnd::find_end_record() const {

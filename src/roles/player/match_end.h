@@ -15,10 +15,14 @@ class MatchEnd {
   void handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
   // Returns true once the match has ended, and each of its known chunks is played or logged.
   [[nodiscard]] bool run_tick(TimePoint now);
+  // True while playback has ended, and the session only polls its edges for the record of the end.
+  [[nodiscard]] bool awaits_record() const { return record_deadline_.has_value(); }
 
  private:
   // The index's record of the end of the player's match, or nullptr.
   [[nodiscard]] const IndexRecord* find_end_record() const;
+  // True if the edges may yet receive a record that names further chunks of the match.
+  [[nodiscard]] bool expects_record(TimePoint now) const;
   // Reports are unsigned, so one edge alone cannot end a match that has no record of its end.
   [[nodiscard]] bool is_report_confirmed(TimePoint now) const;
 
@@ -27,6 +31,8 @@ class MatchEnd {
   EdgeClient& client_;
   std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
   std::optional<TimePoint> record_time_;  // When the index first had the end.
+  std::optional<TimePoint> record_deadline_;
+  TimePoint isolation_time_ = infinite_past;  // Of the latest report of an edge without the origin.
 };
 
 }  // namespace fogrelay::player

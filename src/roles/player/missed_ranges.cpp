@@ -8,15 +8,18 @@ namespace {
 
 constexpr std::size_t max_range_count = 1024;  // It exceeds the chunks of a grace period.
 // About a minute. An outage that hides a short break from the leader ends sooner.
-constexpr std::uint64_t max_late_end_distance = 1024;
+constexpr std::uint64_t max_late_chunk_count = 1024;
 
 // A leader that has missed `end-match` has published the break, which may last for days, as a part
 // of the match.
-bool has_plausible_match_end(const StreamIndex& index, const MissedRange& range) {
+bool has_plausible_match_end(const StreamIndex& index, const MissedRange& range,
+                             const RangeResolution& resolution) {
+  std::uint64_t chunk_count = 0;
+  for (const ChunkRange& chunks : resolution.ranges)
+    chunk_count += chunks.last.value + 1 - chunks.first.value;
   const IndexRecord* record = index.find_match_end(range.track_id, range.match, range.first);
   return record != nullptr &&
-         (record->match.serial == range.match.serial + 1 ||
-          record->predecessor.value < range.first.value + max_late_end_distance ||
+         (record->match.serial == range.match.serial + 1 || chunk_count <= max_late_chunk_count ||
           record->first_sequence.get_epoch() != record->predecessor.get_epoch());
 }
 
@@ -30,7 +33,7 @@ RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
          index.find_match_end(range.track_id, range.match, range.first) == nullptr)) {
       return {.open_sequence = range.first};
     }
-    return has_plausible_match_end(index, range) ? result : RangeResolution{};
+    return has_plausible_match_end(index, range, result) ? result : RangeResolution{};
   }
   if (result.open_sequence && range.track_id == bound.track_id && range.match == bound.match) {
     const SequenceNumber first =

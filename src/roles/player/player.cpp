@@ -108,6 +108,11 @@ class PlayerImpl final : public Session {
     notices_.report_network_state(now, transport_, link_);
     notices_.report_denial(now);
     if (match_end_.run_tick(now)) return output_.report_notice(PlayerNotice::ended, {});
+    if (match_end_.awaits_record()) {
+      if (fog_.has_sources()) fog_.leave_all(now);
+      next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
+      return;
+    }
     if (!client_.is_discovery_complete())
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
     timeline_.run_tick(now);
@@ -217,6 +222,13 @@ class PlayerImpl final : public Session {
   }
   [[nodiscard]] bool are_servers_unreachable() const override {
     return notices_.are_servers_unreachable();
+  }
+  [[nodiscard]] bool is_channel_stale(TimePoint now) const override {
+    const PlaybackCounters& counters = timeline_.get_counters();
+    return !is_stopped_ && counters.played_count + counters.skipped_count > 0 &&
+           std::ranges::none_of(edges_, [&](const EdgeConnection& edge) {
+             return edge.is_home && edge.echo_time > now - channel_idle_timeout / 2;
+           });
   }
   [[nodiscard]] bool is_outside_rollout() const override { return is_outside_rollout_; }
   [[nodiscard]] Bytes get_lease() const override {

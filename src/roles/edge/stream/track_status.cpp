@@ -60,4 +60,23 @@ void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track
   add_key(newest_id);
 }
 
+void add_key_of_ended_match(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
+                            const PlayerUpdate& update, EdgeStatus& status) {
+  const std::optional<MatchId>& match = context.server.get_peer(peer).match;
+  if (!update.missing_key_id || !match || is_break(*match)) return;
+  const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
+  const auto chunk = std::ranges::find(chunks, *update.missing_key_id, [](const auto& entry) {
+    return entry.second.get_header().key_id;
+  });
+  if (chunk == chunks.end()) return;
+  const IndexRecord* span = context.index->get_chain(track.id).find_record(chunk->first);
+  // Without a record of the end, the leader may still use the key in the break.
+  if (span == nullptr || span->match != *match ||
+      context.index->find_match_end(track.id, *match, chunk->first) == nullptr) {
+    return;
+  }
+  if (const ContentKey* key = context.content_keys->find_key(track.id, *update.missing_key_id))
+    status.keys.push_back(*key);
+}
+
 }  // namespace fogrelay::edge

@@ -10,5 +10,9 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
 // Adds the content keys that the sender of `update` lacks.
 void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
               const PlayerUpdate& update, EdgeStatus& status);
+// Adds the key of update.missing_key_id if it opens only chunks of the ended match for which `peer`
+// was authorized.
+void add_key_of_ended_match(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
+                            const PlayerUpdate& update, EdgeStatus& status);
 
 }  // namespace fogrelay::edge

@@ -446,7 +446,7 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
     // discontinuity rules that out.
     const bool has_first_chunk = entry != chunks_.end() && entry->first == epoch_start;
     const bool has_header = has_first_chunk && entry->second.header;
-    if (has_first_chunk && !has_header &&
+    if (has_first_chunk && !has_header && epoch_start > stream_.get_expired_sequence() &&
         (was_predecessor_played_
              ? !is_past_deadline(now, entry)
              : now - played_origin_time_ < cluster_.settings.playout_deadline)) {

@@ -14,14 +14,18 @@ constexpr Duration max_edge_clock_skew = 250ms;
 
 }  // namespace
 
-void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
-  for (const ContentKey& key : status.keys) {
+void StreamInfo::add_keys(const std::vector<ContentKey>& keys) {
+  for (const ContentKey& key : keys) {
     std::erase_if(keys_, [&](const ContentKey& known) { return known.id == key.id; });
     if (keys_.size() == max_key_count) keys_.erase(keys_.begin());
     keys_.push_back(key);
     newest_key_id_ = key.id;
     missing_key_id_.reset();
   }
+}
+
+void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
+  add_keys(status.keys);
   status_time_ = now;
   add_status_bounds(now, status, rtt);
   if (!status.latest_sequence.is_set() || status.chunk_interval <= 0us) return;

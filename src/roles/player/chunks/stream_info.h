@@ -18,6 +18,7 @@ class StreamInfo {
   void copy_clock(const StreamInfo& other) { clock_ = other.clock_; }
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
+  void add_keys(const std::vector<ContentKey>& keys);
   void add_edge_sequence(SequenceNumber sequence) {
     edge_sequence_ = std::max(edge_sequence_, sequence);
   }
@@ -65,8 +66,9 @@ class StreamInfo {
   [[nodiscard]] SequenceNumber get_confirmed_sequence() const {
     return std::max({latest_sequence_, edge_sequence_, verified_sequence_});
   }
-  // The highest chunk that is known to be in the session's match. A status names no other chunk and
-  // has the key of no other, but a stripe or a refusal may be of a later match.
+  // The highest chunk that is known to be in the session's match. A status or a direct stripe
+  // names no other chunk, and a status has the key of no other. A repair, a refusal or a fog node's
+  // stripe may be of a later match.
   [[nodiscard]] SequenceNumber get_match_sequence() const {
     return std::max(latest_sequence_, match_sequence_);
   }

@@ -52,6 +52,7 @@ std::optional<Stripe> Subscription::handle_edge_stripe(TimePoint now, EdgeConnec
   auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
   if (!stripe) return std::nullopt;
   edge.receive_time = now;
+  if (!stripe->header.is_repair) stream_.add_match_sequence(stripe->header.sequence);
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.record_response();

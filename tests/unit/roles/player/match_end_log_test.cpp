@@ -360,10 +360,12 @@ int count_unlogged_chunks(bool drops_index_records) {
                                    datagram.size() > max_size_without_records;
     return !cluster.is_edge(source) && !(drops_index_records && has_index_records);
   };
+  const int played_count = player.played_count;
   cluster.run_for(3s);
   cluster.stop_input();
   cluster.run_for(4s);
-  EXPECT_GT(player.skipped_count, 18);
+  EXPECT_GT(player.skipped_count, 0);
+  EXPECT_GT(player.played_count, played_count + 18);  // The new epoch has the same content key.
   return reference.played_count + reference.skipped_count - player.played_count -
          player.skipped_count;
 }

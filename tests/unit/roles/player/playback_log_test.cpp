@@ -23,6 +23,7 @@ class PlaybackLogTest : public testing::Test, public PlayerOutput {
   void play_chunk(const PlayedChunk& chunk) override {
     add_event(chunk.is_discontinuity ? "discontinuity" : "play", chunk.sequence);
   }
+  [[nodiscard]] bool accepts_chunks() const override { return is_output_open; }
   void report_skip(SequenceNumber sequence, SkipReason /*reason*/) override {
     add_event("skip", sequence);
   }
@@ -48,6 +49,7 @@ class PlaybackLogTest : public testing::Test, public PlayerOutput {
   TestIndex index{track_id};
   PlaybackLog log{*this};
   std::vector<std::string> events;
+  bool is_output_open = true;
 };
 
 TEST_F(PlaybackLogTest, OverlappingSessionContinuesWithoutAKeyframeOrADiscontinuity) {
@@ -158,6 +160,25 @@ TEST_F(PlaybackLogTest, LogsTheLastChunksBeforeAShortBreakThatTheLeaderHasMissed
   index.add_match(2, make_sequence(1, 5));
   receive_index();
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5"));
+}
+
+TEST_F(PlaybackLogTest, LogsTheLastChunksBeforeAShortBreakThatTheNextLeaderHasMissed) {
+  play_sequence(1, 4);
+  log.end_match();
+  index.add_epoch(2, make_sequence(1, 5));
+  index.add_match(2, make_sequence(2, 0));
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5", "late 2:0"));
+}
+
+TEST_F(PlaybackLogTest, EndsBeforeTheFirstChunkThatTheOutputDoesNotAccept) {
+  play_sequence(1, 4);
+  is_output_open = false;
+  play_sequence(1, 6);
+  play_sequence(1, 8);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "skip 1:5"));
+  EXPECT_EQ(log.get_counters().played_count, 1);
+  EXPECT_EQ(log.get_counters().skipped_count, 1);
 }
 
 TEST_F(PlaybackLogTest, KeepsTheRangeOfAnEndedMatchUntilItsEndRecordArrives) {
