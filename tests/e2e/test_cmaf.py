@@ -253,6 +253,12 @@ def test_other_requests_reach_only_the_configured_hosts(source, pool, start_clus
     source.put_object("/ads/1.mp4", b"advertisement")
     source.redirects["/moved"] = other_server.url
 
+    def is_manifest_stored():
+        source.viewer_paths.clear()
+        gateway.read_object("/hls/live.mpd")
+        return source.viewer_paths == []
+
+    wait_until(is_manifest_stored, "the MPD at the gateway")
     assert gateway.open_path("/drm/licence", data=b"\0challenge").read() == LICENCE
     assert (licence_server.licence_requests, source.licence_requests) == ([b"\0challenge"], [])
     assert gateway.read_object("/ads/1.mp4", "2-5") == b"vert"
