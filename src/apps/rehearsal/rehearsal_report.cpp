@@ -26,6 +26,8 @@ constexpr std::array unmeasured_keys{"/seed",
                                      "/excused",
                                      "/liveness",
                                      "/groups",
+                                     "/sites",
+                                     "/timing",
                                      "/edge/refused_direct_stripes",
                                      "/delay_ms/worst_window_p99_without_slow_lines",
                                      "/chunks/published",
@@ -114,8 +116,10 @@ void add_host(const checker::RunDescription& description, const HostRecord& host
               part.seconds.begin());
   for (const ViewerSession& session : host.sessions) {
     part.sessions.push_back(convert_session(description, session));
+    // A host does not record the time of the first skip, so the timeline omits its figure.
     results.outcomes.push_back({std::uint64_t{session.played_count} + session.skipped_count,
-                                session.skipped_count, session.longest_gap});
+                                session.skipped_count, session.longest_gap,
+                                session.skipped_count > 0 ? session.join_time : checker::never});
     if (session.end_cause == SessionEnd::denied)
       part.evicted_players.push_back(session.viewer_index);
   }
@@ -242,7 +246,10 @@ checker::Report create_report(const std::vector<HostRecord>& records) {
     const Json::json_pointer pointer{key};
     json[pointer.parent_pointer()].erase(pointer.back());
   }
-  for (Json& row : json["timeline"]) row.erase("far_below_raised");
+  for (Json& row : json["timeline"]) {
+    row.erase("far_below_raised");
+    row.erase("skip_free_fraction");
+  }
   add_rehearsal_figures(records, servers, json);
   const std::string summary = checker::render_summary(json) + render_rehearsal_lines(json);
   return {.is_passed = record.invalid_reasons.empty() && record.violations.rules.empty() &&

@@ -410,7 +410,8 @@ Json create_report_json(const RunDescription& description, const Record& record,
                         const LivenessResults& liveness, const WorstWindows& worst_windows) {
   Audience audience(record.seconds.size(), description.get_track_count());
   std::vector<Audience> groups(description.group_count, audience);
-  std::vector<Audience> sites(list_edges(description).size(), audience);
+  // A rehearsal lists its players first, all with the site index 0.
+  std::vector<Audience> sites(std::max<std::size_t>(list_edges(description).size(), 1), audience);
   const auto list_audiences = [&](const NodeDescription& node) {
     return std::array{&audience, &groups.at(node.group_index), &sites.at(node.site_index)};
   };
