@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from host_stalls import measure_excused_duration_s
+from namespaces import Namespace, can_create_namespaces
 from processes import (
     FOGRELAY,
     REPOSITORY,
@@ -403,6 +404,40 @@ def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     assert exit_code == 1 and "hosts 1" in report["invalid_reason"]
     _, report = run_bench(tmp_path, scenario, *options, "--merge", "--lost-host", 1)
     assert_valid_except_for_lateness(report)
+
+
+@pytest.mark.parametrize("routing", [["--gateway"], []], ids=["gateway", "direct"])
+def test_dilated_run_on_a_lossy_network_loses_nothing_or_is_invalid(tmp_path, pool, routing):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces needs root")
+    namespaces = [Namespace(pool), Namespace(pool)]
+    namespaces[0].run_script(f"ip link add eth0 type veth peer eth0 netns {namespaces[1].pid}")
+    for index, namespace in enumerate(namespaces):
+        namespace.run_script(f"""
+            ip address add 192.0.2.{index + 1}/24 dev eth0
+            ip link set eth0 up mtu 60000
+            nft add table ip loss
+            nft 'add chain ip loss input {{ type filter hook input priority 0; }}'
+            nft 'add rule ip loss input iifname eth0 numgen random mod 100 < 5 drop' """)
+    scenario = write_scenario(tmp_path, duration_s=5)
+    options = ["--mode", "sockets", "--threads", "1", "--record-dir", tmp_path / "records"]
+    options += ["--hosts", "192.0.2.1:7000,192.0.2.2:7000", "--time-dilation", "1.5", *routing]
+    command = [FOGRELAY, "bench", scenario, *options, "--start-time", str(time.time() + 4)]
+    hosts = [
+        subprocess.Popen([*namespace.prefix, *command, "--host-index", str(index)])
+        for index, namespace in enumerate(namespaces)
+    ]
+    assert [host.wait() for host in hosts] == [0, 0]
+
+    exit_code, report = run_bench(tmp_path, scenario, *options, "--merge")
+    harness = report["harness"]
+    if routing:
+        assert_promises_kept(exit_code, report)
+        assert report["players"]["carried"] == 20
+        assert harness["socket_packets_sent_across_hosts"] > 1000
+        assert harness["socket_packets_received"] == harness["socket_packets_sent"]
+    else:
+        assert exit_code == 1 and "the real network lost" in report["invalid_reason"]
 
 
 def test_payloads_off_measures_joins_without_a_stream(tmp_path):

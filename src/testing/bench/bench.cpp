@@ -40,6 +40,7 @@ checker::Report run_scenario(const scenario::Scenario& scenario, const BenchOpti
                             [&](harness::ShardIndex, const harness::ShardResult& result) {
                               merger.add_result(result);
                             });
+      merger.check_packet_loss();
     }
   } catch (const std::runtime_error& error) {
     merger.add_invalid_reason(error.what());
@@ -79,6 +80,7 @@ checker::Report merge_records(const scenario::Scenario& scenario, const BenchOpt
     merger.scan_result(harness::read_shard_result(path));
   for (const std::filesystem::path& path : paths)
     merger.add_result(harness::read_shard_result(path));
+  if (paths.size() == deployment.get_shard_count()) merger.check_packet_loss();
   if (!missing_hosts.empty()) {
     merger.add_invalid_reason(fmt::format("{} lacks records of the hosts {}",
                                           record_directory.string(),

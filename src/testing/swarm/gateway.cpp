@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "testing/swarm/bundle_socket.h"
+#include "testing/swarm/gateway_links.h"
 #include "testing/swarm/thread_timer.h"
 #include "testing/swarm/tunnel_format.h"
 
@@ -38,40 +39,56 @@ void run_gateway(const HostState& host) {
   }
   std::vector<std::size_t> routes;  // The socket's destination for each shard.
   for (const HostIndex target : deployment.shard_hosts) {
-    // With time dilation a step fills its bundles anyway, and a second hop would double the bytes.
-    const HostIndex next_hop =
-        host.plan.options.time_dilation > 1 ? target : get_next_hop(own_index, target, host_count);
-    routes.push_back(target == own_index ? routes.size() : deployment.get_shard_count() + next_hop);
+    routes.push_back(target == own_index ? routes.size()
+                                         : deployment.get_shard_count() +
+                                               get_next_hop(own_index, target, host_count));
   }
+  std::optional<GatewayLinks> links;
+  if (host.plan.options.time_dilation > 1) links.emplace(host);
 
   const RunClock clock = host.wait_for_launch();
+  if (links) links->connect_hosts();
   const std::vector<harness::ShardIndex>& shard_indices = deployment.placement.shard_indices;
+  const auto forward_bundle = [&](ByteView bundle) {
+    while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, {})) {
+      if (packet->envelope.destination >= shard_indices.size()) break;
+      const harness::ShardIndex shard = shard_indices[packet->envelope.destination];
+      const ByteView record{packet->body - tunnel_header_size,
+                            tunnel_header_size + packet->body_size};
+      if (links && deployment.shard_hosts[shard] != own_index) {
+        links->add_record(deployment.shard_hosts[shard], record);
+      } else {
+        socket.add_record(routes[shard], record, {});
+      }
+    }
+  };
+  const auto get_call_duration = [&] {
+    return socket.get_call_duration() + (links ? links->get_call_duration() : 0us);
+  };
   const Duration gateway_step =
       std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
   const Duration real_step = clock.estimate_real_duration(gateway_step);
+  TimePoint drained_time;
   ThreadTimer timer(host, deployment.get_shard_count());
   while (clock.get_time() < host.plan.get_end_time()) {
     const TimePoint step_end_time = posix::get_monotonic_time() + real_step;
     const TimePoint step_time = clock.get_time();
     std::size_t size = 0;
     while ((size = socket.receive_bundle(buffer)) > 0) {
-      ByteView bundle{buffer.data(), size};
-      while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, {})) {
-        if (packet->envelope.destination >= shard_indices.size()) break;
-        socket.add_record(
-            routes[shard_indices[packet->envelope.destination]],
-            {packet->body - tunnel_header_size, tunnel_header_size + packet->body_size}, {});
-      }
+      forward_bundle({buffer.data(), size});
       if (posix::get_monotonic_time() > step_end_time) break;
     }
+    if (size == 0) drained_time = step_time;  // Otherwise it has a backlog.
+    const TimePoint sent_time = links ? links->flush_records(drained_time) : drained_time;
+    if (links) links->receive_records(forward_bundle);
     socket.flush_bundles();
-    if (size == 0) host.shard_times.back() = step_time;  // Otherwise it has a backlog.
-    timer.record_progress(step_time, socket.get_call_duration());
+    host.shard_times.back() = sent_time;
+    timer.record_progress(step_time, get_call_duration());
     timer.measure_wait(
         [&] { std::this_thread::sleep_for(step_end_time - posix::get_monotonic_time()); });
   }
-  timer.record_progress(host.plan.get_end_time(), socket.get_call_duration());
+  timer.record_progress(host.plan.get_end_time(), get_call_duration());
 }
 
 }  // namespace fogrelay::swarm

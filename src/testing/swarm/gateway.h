@@ -3,6 +3,9 @@
 // Among hundreds of hosts, each pair exchanges too few packets to bundle, and a virtual network
 // charges per packet. So the hosts form a square grid, and a record travels along its source's row
 // and then along its destination's column. A gateway then has about 2 sqrt(n) peers.
+//
+// With time dilation, a step fills its bundles anyway. Records then take one hop over GatewayLinks,
+// which lose nothing and hold the clock instead.
 #pragma once
 
 #include "testing/swarm/host_state.h"

@@ -73,7 +73,7 @@ class ServerProcess final : public Node {
   }
 
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/, ByteView datagram) override {
-    if (backlog_ > max_backlog) return;
+    if (backlog_ > max_backlog) return tunnel_.discard_bundle(datagram, shard_.get_time());
     copy_bytes(datagram, tunnel_.get_receive_buffer(shard_).data());
     tunnel_.accept_bundle(shard_, datagram.size());
   }

@@ -56,6 +56,12 @@ void Tunnel::accept_bundle(harness::Shard& shard, std::size_t size) {
   }
 }
 
+void Tunnel::discard_bundle(ByteView bundle, TimePoint now) {
+  while (const std::optional<harness::Packet> packet = take_tunnel_record(bundle, now)) {
+    if (is_counted(packet->envelope.time)) ++received_count_;
+  }
+}
+
 void Tunnel::collect_metrics(MetricSink& sink) const {
   const auto add_count = [&](std::string_view name, auto count) {
     sink.add_metric(name, {}, static_cast<double>(count));

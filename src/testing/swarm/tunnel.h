@@ -17,6 +17,8 @@ class Tunnel : public harness::PacketCarrier {
   // Adds the packets in the first `size` bytes of the buffer to `shard`. A late packet is handled
   // at once, and counts towards the lateness of the harness.
   void accept_bundle(harness::Shard& shard, std::size_t size);
+  // Counts the packets as received, although an overloaded server drops them.
+  void discard_bundle(ByteView bundle, TimePoint now);
   void collect_metrics(MetricSink& sink) const final;
 
  protected:

@@ -90,6 +90,17 @@ void ResultMerger::add_invalid_reason(std::string reason) {
   builder_.add_record(recorder.finish_record());
 }
 
+void ResultMerger::check_packet_loss() {
+  constexpr double max_loss_ratio = 1e-5;  // 1% of the lowest default loss of an access link.
+  if (plan_.options.mode != RunMode::sockets || plan_.options.time_dilation == 1) return;
+  const double sent_count = total_.counters["socket_packets_sent"];
+  const double lost_count = sent_count - total_.counters["socket_packets_received"];
+  if (lost_count <= max_loss_ratio * sent_count) return;
+  add_invalid_reason(
+      fmt::format("the real network lost {:.0f} of {:.0f} packets; the limit is {:g}%", lost_count,
+                  sent_count, 100 * max_loss_ratio));
+}
+
 checker::Report ResultMerger::build_report() {
   checker::Report report = builder_.build_report(plan_.options.trace_directory);
   Json document = Json::parse(report.json);

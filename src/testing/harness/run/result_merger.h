@@ -16,6 +16,8 @@ class ResultMerger {
   // Throws std::invalid_argument if the result's record is malformed or from another plan.
   void add_result(const ShardResult& result);
   void add_invalid_reason(std::string reason);
+  // Call it if no result is missing. Real packet loss makes a run with time dilation invalid.
+  void check_packet_loss();
   // Call once. Adds the harness's counters and the schedulers' verdicts to the checker's report.
   [[nodiscard]] checker::Report build_report();
   // JSON Lines: one object per second and source.
