@@ -31,3 +31,17 @@ Eighteen changes in Chromium on a busy machine took 72 to 1,035 ms to the first 
 
 Each edge polls each origin for each track ten times a second, and receives every track. With 300 edges and 40 tracks of 2 Mbps, an origin gets 120,000 polls a second and the leader sends
 24 Gbps. That was not run. One poll for all tracks, and edges that take only watched tracks, would remove it.
+
+## Three origins
+
+The first test of 160 tracks had a lone origin. Three published nothing, without any fault and with only 42 Mbps of input: each main thread
+was saturated, and each leader resigned within a second. 50 tracks took 30% of a core.
+
+| Cost | Share of the thread | Change |
+|---|---|---|
+| `advance_state` visits every track, and ran after each status, record and chunk of a peer, of which there are some for each track | 64% | These three handlers set a timeout, so a batch of datagrams shares one call: 9% |
+| `list_track_ids` searched the configured tracks for each track, in each status | 14% | A bit set: 7% |
+
+Each origin then took 65% of a core with UDP input, and 26 viewers had no skip when the leader was killed, paused or isolated. The changes were
+not measured apart. The remaining load shrinks as batches grow, so the thread's share overstates it, but we did not measure the margin. Six of
+80 new random schedules, from seed 100600000, failed both before and after, with the same rules.

@@ -1,5 +1,6 @@
 #include "roles/origin/chunk_log.h"
 
+#include <bitset>
 #include <stdexcept>
 
 #include "roles/origin/late_chunk.h"
@@ -307,9 +308,13 @@ const TrackLog& ChunkLog::get_track(TrackId track_id) const {
 
 std::vector<TrackId> ChunkLog::list_track_ids(TrackId polled_id, std::size_t turn) const {
   std::vector<TrackId> track_ids;
-  for (const TrackConfig& track : config_.tracks) track_ids.push_back(track.id);
+  std::bitset<UINT16_MAX + 1> is_listed;
+  for (const TrackConfig& track : config_.tracks) {
+    track_ids.push_back(track.id);
+    is_listed[track.id.value] = true;
+  }
   for (const auto& [track_id, track] : tracks_) {
-    if (!is_configured(track_id) && !track.get_chunks().empty()) track_ids.push_back(track_id);
+    if (!is_listed[track_id.value] && !track.get_chunks().empty()) track_ids.push_back(track_id);
   }
   if (track_ids.size() <= max_status_track_count) return track_ids;
   const auto others = std::partition(track_ids.begin() + 1, track_ids.end(), [&](TrackId id) {

@@ -83,7 +83,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    TimePoint timeout = std::min({tick_time_, log_.get_next_timeout(),
+    TimePoint timeout = std::min({tick_time_, advance_time_, log_.get_next_timeout(),
                                   leadership_.get_next_timeout(), peers_.get_next_timeout()});
     for (const auto& [track_id, publisher] : publishers_) {
       timeout = std::min(timeout, publisher.get_next_timeout());
@@ -329,6 +329,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   // Runs after each event that can change the role or commit a chunk.
   void advance_state(TimePoint now) {
+    advance_time_ = infinite_future;
     std::set<TrackId> changed_track_ids = log_.process_writes(now);
     update_role(now);
     for (auto& [track_id, publisher] : publishers_) {
@@ -484,7 +485,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       log_.add_checkpoint(status.track_id, chain_kinds[index], status.checkpoints[index]);
     pager_.handle_status(link_index, status, log);
     commit_monitor_.handle_status(now, status, log);
-    advance_state(now);
+    advance_time_ = now;
   }
 
   void add_records(TimePoint now, const std::vector<Bytes>& signed_records, RecordState state,
@@ -505,7 +506,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         observe_publication(now, record->track_id, record->predecessor);
       log_.add_record(*record, state);
     }
-    advance_state(now);
+    advance_time_ = now;
   }
 
   void handle_index_update(TimePoint now, const IndexUpdate& update) override {
@@ -536,7 +537,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (origin_time && now - *origin_time < max_live_chunk_age) follow_match(header.track_id);
     const Duration wall_time = origin_time ? config_.get_wall_time(*origin_time) : 0us;
     log_.open_track(header.track_id).add_chunk(now, {header, wall_time, std::move(sealed_chunk)});
-    advance_state(now);
+    advance_time_ = now;
   }
 
   // True if the edge has more of this term's epoch than this process can have sent it.
@@ -641,6 +642,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;
   TimePoint now_;
   TimePoint tick_time_;
+  // advance_state visits every track, so a batch of peers' messages shares one call.
+  TimePoint advance_time_ = infinite_future;
   TimePoint cleanup_time_;
   Duration publication_delay_{};
   std::uint64_t published_count_ = 0;
