@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace fogrelay::player {
+namespace {
+
+// Meanwhile the viewer is told that the broadcast is interrupted.
+constexpr Duration record_timeout = 7s;
+
+}  // namespace
 
 void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
   const std::optional<MatchId>& match = timeline_.get_log().get_match();
@@ -12,7 +18,8 @@ void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStat
     return;
   }
   edge.match_end_time = now;
-  if (status.origin_silence > settings_.playout_deadline / 2) isolation_time_ = now;
+  const bool has_origin = status.origin_silence <= settings_.playout_deadline / 2;
+  origin_contact_time_ = has_origin ? std::min(origin_contact_time_, now) : infinite_future;
   if (!report_time_ && is_report_confirmed(now)) report_time_ = now;
   if (status.track_id != client_.get_track_id()) return;
   timeline_.get_stream().add_keys(status.keys);
@@ -46,7 +53,7 @@ bool MatchEnd::run_tick(TimePoint now) {
   if (record != nullptr || !expects_record(now)) return true;
   // A recorder may stop at PlayerNotice::ended, so that notice waits for the last skips.
   timeline_.get_assembler().set_paused(true);
-  record_deadline_ = report_time + settings_.grace_period;
+  record_deadline_ = report_time + record_timeout;
   return false;
 }
 
@@ -56,7 +63,7 @@ bool MatchEnd::expects_record(TimePoint now) const {
       timeline_.get_stream().get_status_bound() >
       timeline_.get_assembler().get_progress_time() + settings_.playout_deadline;
   return client_.get_lease().is_active() && timeline_.get_log().awaits_match_end() &&
-         !has_input_stopped && now < isolation_time_ + max_retry_after;
+         !has_input_stopped && now - settings_.playout_deadline < origin_contact_time_;
 }
 
 const IndexRecord* MatchEnd::find_end_record() const {

@@ -32,7 +32,8 @@ class MatchEnd {
   std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
   std::optional<TimePoint> record_time_;  // When the index first had the end.
   std::optional<TimePoint> record_deadline_;
-  TimePoint isolation_time_ = infinite_past;  // Of the latest report of an edge without the origin.
+  // Since when all reports have come from edges that reach an origin.
+  TimePoint origin_contact_time_ = infinite_future;
 };
 
 }  // namespace fogrelay::player

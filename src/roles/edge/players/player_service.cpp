@@ -129,7 +129,12 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
                     .track_id = update.track_id,
                     .catalog = send_catalog_pages(peer, update.catalog_version),
                     .stream_error = *refusal};
-  if (*refusal == StreamError::ended) add_match_end(update, status);
+  if (*refusal == StreamError::ended) {
+    add_match_end(update, status);
+    status.origin_silence = now - context_.origin_answer_time;
+    if (const EdgeTrack* own_track = context_.tracks.find_track(update.track_id))
+      add_key_of_ended_match(context_, peer, *own_track, update, status);
+  }
   if (awaits_catalog)
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
   add_index_updates(context_, peer, update.index_requests, status);
@@ -139,7 +144,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
 }
 
 void PlayerService::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
-  matches_.set_ended_streams(names);
+  matches_.set_ended_streams(now, names);
   for (const auto& [id, track] : context_.tracks.get_tracks())
     release_stripes_of_earlier_match(now, track);
 }
@@ -287,7 +292,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     queue_.add_player(now, peer, update);
     if (!update.is_queued_elsewhere && !is_rehearsal_viewer(context_.server.get_peer(peer).id))
       real_queued_peers_.insert(peer);
-    if (queue_.find_next_player(now) == peer) admit_player(now, peer);
+    if (queue_.find_next_player(now) == peer &&
+        !matches_.may_lack_break_chunks(*session.track, context_.origin_answer_time)) {
+      admit_player(now, peer);
+    }
   }
 
   sessions_.apply_event(now, peer, event::Update{});
@@ -418,10 +426,12 @@ void PlayerService::run_tick(TimePoint now) {
   switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
-    if (matches_.is_in_break(*sessions_.get_session(*peer).track) || !has_access(now, *peer)) {
+    const EdgeTrack& track = *sessions_.get_session(*peer).track;
+    if (matches_.is_in_break(track) || !has_access(now, *peer)) {
       sessions_.apply_event(now, *peer, event::Dequeue{});
       continue;
     }
+    if (matches_.may_lack_break_chunks(track, context_.origin_answer_time)) break;
     admit_player(now, *peer);
     announce_status(now, *peer);
     announced_peers_.insert(*peer);
@@ -524,14 +534,17 @@ Bytes PlayerService::send_catalog_pages(PeerIndex peer, SequenceNumber peer_vers
 void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   const auto* offered = std::get_if<state::Offered>(&sessions_.get_session(peer).state);
   if (offered != nullptr && is_offer_void(offered->offer, make_join_event(now))) return;
-  if (!has_access(now, peer)) return;
-  EdgeStatus status = sessions_.make_status(now, peer);
   const EdgeSession& session = sessions_.get_session(peer);
+  // has_access would authorize the session of an ended match for the next one.
+  const std::optional<MatchId> match = matches_.find_match(*session.track);
+  if ((session.match && match && !session.match->covers_match(*match)) || !has_access(now, peer))
+    return;
+  EdgeStatus status = sessions_.make_status(now, peer);
   // A repeated first join confirms the admission, although no status may have reached the player.
   if (!session.is_confirmed() || session.is_first_join)
     status.catalog = send_catalog_pages(peer, {});
   add_keys(context_, peer, *session.track, {}, status);
-  if (!status.lease.empty()) status.match = matches_.find_match(*session.track);
+  if (!status.lease.empty()) status.match = match;
   context_.send_message(peer, status);
 }
 

@@ -1,12 +1,16 @@
 #include "roles/edge/stream/match_tracker.h"
 
+#include <algorithm>
+
 #include "wire/stream_access.h"
 
 namespace fogrelay::edge {
 
-void MatchTracker::set_ended_streams(const std::set<std::string>& names) {
-  ended_stream_ids_.clear();
-  for (const std::string& name : names) ended_stream_ids_.insert(derive_stream_id(name));
+void MatchTracker::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
+  std::set<std::uint64_t> stream_ids;
+  for (const std::string& name : names) stream_ids.insert(derive_stream_id(name));
+  if (!std::ranges::includes(stream_ids, ended_stream_ids_)) start_time_ = now;
+  ended_stream_ids_ = std::move(stream_ids);
 }
 
 MatchId MatchTracker::get_controlled_match(std::uint64_t stream_id) const {
@@ -30,6 +34,13 @@ bool MatchTracker::has_missed_start(std::uint64_t stream_id, TrackId track_id) c
 
 bool MatchTracker::precedes_match(const EdgeTrack& track, SequenceNumber sequence) const {
   const IndexRecord* span = index_.get_chain(track.id).find_record(sequence);
+  return span != nullptr && span->match.serial < find_match(track).value_or(MatchId{}).serial;
+}
+
+bool MatchTracker::may_lack_break_chunks(const EdgeTrack& track,
+                                         TimePoint origin_answer_time) const {
+  if (origin_answer_time >= start_time_) return false;
+  const IndexRecord* span = index_.get_chain(track.id).find_newest_record();
   return span != nullptr && span->match.serial < find_match(track).value_or(MatchId{}).serial;
 }
 

@@ -17,7 +17,7 @@ class MatchTracker {
   MatchTracker(const ServerConfig& config, const StreamIndex& index)
       : config_{config}, index_{index} {}
 
-  void set_ended_streams(const std::set<std::string>& names);
+  void set_ended_streams(TimePoint now, const std::set<std::string>& names);
 
   // The later of the control's match and the newest span's. An odd serial marks a break.
   [[nodiscard]] MatchId get_match(std::uint64_t stream_id, TrackId track_id) const;
@@ -33,6 +33,10 @@ class MatchTracker {
   [[nodiscard]] bool has_missed_start(std::uint64_t stream_id, TrackId track_id) const;
   // True if the span of `sequence` has a lower serial than the track's current match.
   [[nodiscard]] bool precedes_match(const EdgeTrack& track, SequenceNumber sequence) const;
+  // True if no origin has confirmed the latest chunk since `start-match`. A player that is admitted
+  // then would log the last chunks of the break as skips.
+  [[nodiscard]] bool may_lack_break_chunks(const EdgeTrack& track,
+                                           TimePoint origin_answer_time) const;
   // In a break, the last chunk that is known to precede it. Otherwise live_position.
   [[nodiscard]] SequenceNumber get_last_servable_sequence(const EdgeTrack& track) const;
 
@@ -42,6 +46,7 @@ class MatchTracker {
   const ServerConfig& config_;
   const StreamIndex& index_;
   std::set<std::uint64_t> ended_stream_ids_;
+  TimePoint start_time_ = infinite_past;  // Of the latest `start-match` for any stream.
 };
 
 }  // namespace fogrelay::edge

@@ -342,6 +342,94 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
   EXPECT_EQ(count_released_chunks(11s), expected_count);
 }
 
+class IsolatedMatchBoundaryTest : public testing::Test {
+ protected:
+  void isolate_edges(Duration duration) {
+    for (TestNode* edge : cluster.get_edges()) {
+      edge->filter_datagram = [this, end_time = cluster.get_time() + duration](
+                                  const Address& source, Bytes&) {
+        return source != cluster.get_nodes().front().address || cluster.get_time() >= end_time;
+      };
+    }
+  }
+  void set_match_ended(bool has_ended) {
+    cluster.advance_match("main", 1);
+    for (TestNode* edge : cluster.get_edges()) set_ended(*edge, has_ended);
+  }
+
+  SmallCluster cluster{{}, 80, 0, 2};
+};
+
+TEST_F(IsolatedMatchBoundaryTest, EndedFollowsTheLastSkips) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  isolate_edges(6s);
+  cluster.run_for(2s);
+  set_match_ended(true);
+  cluster.run_for(10s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_GT(player.skipped_count, 30);
+  cluster.run_for(10s);
+  EXPECT_EQ(player.released_count_at_end, player.played_count + player.skipped_count);
+}
+
+TEST_F(IsolatedMatchBoundaryTest, EndedWaitsForTheRecordForAtMost7Seconds) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  isolate_edges(1h);
+  cluster.run_for(2s);
+  set_match_ended(true);
+  cluster.run_for(8s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
+TEST_F(IsolatedMatchBoundaryTest, EndedDoesNotWaitIfTheEncoderHadStopped) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  cluster.stop_input();
+  cluster.run_for(4s);
+  isolate_edges(1h);
+  cluster.run_for(2s);
+  set_match_ended(true);
+  cluster.run_for(4s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+}
+
+TEST_F(IsolatedMatchBoundaryTest, JoinJustAfterStartMatchSkipsNoChunkOfTheBreak) {
+  cluster.run_for(4s);
+  set_match_ended(true);
+  cluster.run_for(4s);
+  isolate_edges(4s);
+  cluster.run_for(600ms);
+  set_match_ended(false);
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(12s);
+  EXPECT_GT(player.played_count, 50);
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
+TEST(EndedMatchKeyTest, PlayerGetsTheKeyOfItsLastChunks) {
+  SmallCluster cluster{{.key_rotation_interval = 1s}, 80, 24};
+  const TestNode& reference = cluster.add_player();
+  TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    return !cluster.is_edge(source) || is_stripe_packet(datagram);
+  };
+  for (int count = 0; count < 40 && player.played_count + 8 > reference.played_count; ++count)
+    cluster.run_for(100ms);
+  ASSERT_LE(player.played_count + 8, reference.played_count);
+  cluster.advance_match("main", 1);
+  set_ended(*cluster.get_edges().front(), true);
+  cluster.run_for(100ms);
+  player.filter_datagram = nullptr;
+  cluster.run_for(5s);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_EQ(player.played_count, reference.played_count);
+}
+
 // The origin restarts during a player's outage, which ends only for fog nodes, and too late for the
 // first chunk of the new epoch. Returns the number of chunks that the player does not log.
 int count_unlogged_chunks(bool drops_index_records) {
