@@ -57,6 +57,7 @@ Of 37 schedules with controls that broke a rule about the log, one still does. I
 
 Of 172 new seeds from 100,002,000, five broke such a rule. Three logged a break as skips, and are fixed: two started at a keyframe of the
 break, and one took the break's serial from a repeated admission. The planned 10,000 schedules were not run.
+A [later pass](remaining-unlogged-skips.md#second-pass) fixed the first two rows below.
 
 | Schedule | Trace |
 |---|---|

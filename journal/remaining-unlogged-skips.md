@@ -17,7 +17,7 @@ later seed they have seven causes. Four are fixed, and with them 11 of the 13.
 The first fix of the start kept the rule in the player, limited it to the chunks before the admission, and made the log omit skips in
 the break. Seeds 34, 177 and 271 then had unlogged skips: a session that has started in the break owes every later chunk.
 
-## Open
+## Open after the first pass
 
 | Cause | Seeds | Trace | Options |
 |---|---|---|---|
@@ -33,3 +33,54 @@ and now passes, although no change aims at it; 100010187 replaces it.
 Of 200 from seed 100,011,000, none has an unlogged or doubled skip or a wrong access, and one has a false skip (100011117). Sixteen
 others break other rules, 14 of which also fail without these changes. The other two are not traced: 100011125 (`join_unanswered`) and
 100011160 (19 skips after a restart). The 10,000 schedules were not run.
+
+## Second pass
+
+We ran about 740 schedules from seed 100,040,000, and traced every failure of a rule about the log, about access, or about a delivered chunk.
+There were 15. The saved schedules and 34 seeds that failed at `70b4fb0` added the other rows. Seeds are given less 100,040,000.
+
+| Cause | Seeds | Trace | Fix |
+|---|---|---|---|
+| `ended` precedes the end record | 351, 538, 703; 100010187, 100000247 | As above. It was also 5 of about 230 severe schedules from 100,041,000 | An edge's `ended` status says how long it has lacked the origin. The player then stops playback and leaves its fog nodes, but polls its edges for up to 7 s before the notice |
+| A key that nobody sends | 347, 382, 475, 578, 738; 100030104 | The match's last chunks have a new key, after a restart or a leader's late `start-match`. An `ended` status had no keys | It has the requested key, if the channel was authorized for that span's match and the end is recorded. A [restart keeps the key](bugs/fog-only-player-lacks-key-of-new-epoch.md) |
+| A start in the break, without a leader | 130; 100011117 | An edge admits for 1 s after it has lost the origin, and names a latest chunk that precedes `start-match` | It admits only once an origin has confirmed its latest chunk after the control, or the index has the new match. That takes one poll of 100 ms |
+| An announcement to an ended match | 460 | After a break of 0.2 s, the edge announced the next match's keyframe and key to a session of the previous one | As for offers: the edge compares the session's match |
+| A stale report | 615 | Over TCP, the break's last `ended` status and the admission arrived in one read. The player ended its new match 2 s later | A report counts only if it follows the admission |
+| A distance across epochs | 38 | The limit of 1,024 chunks on a missed end compared sequence numbers of two epochs, and dropped 40 skips | It counts the chunks |
+| A wait for an expired chunk | 446 | After a pause, the player waited 2 s for the header of an epoch's first chunk, which had expired | No wait for an expired chunk |
+| A held skip | 10097, 10371, 1295 | **We had blamed the chunk's unknown age, wrongly.** The skip was on time, but the log held it for 300 ms, since no status had put the chunk into the match | A direct stripe proves the match, unlike a repair: an edge pushes no chunk of a break, and ends its grants at a new match |
+
+Three failures were the simulator's:
+
+| Seeds | Error | Change |
+|---|---|---|
+| 186 | No server received `end-match`, but the harness gave `start-match` the next serial, which ends the match | The checker counts that as an end |
+| 557 | An origin that was cut off from everything sealed chunks with the old key. With no reachable origin, "every origin has the control" was vacuously true | Those uses of a key do not count |
+| 15003146 | After a pause of over 20 s, the browser's driver closes its connections and discards their input. The harness recorded the first stripe before that | It tells the driver of the pause first |
+
+### The timeout of `ended`
+
+The first attempt waited whenever the record was missing. This one waits only while the edges lack the origin, and not if they have shown
+that the encoder had stopped. We also considered polling after the notice. It leaves a recorder that stops at `ended` with the same gap.
+
+Of ten schedules with this cause, all passed with a timeout of 15 s, and eight with 7 s. `EdgesAreIsolatedForAWholeBreak` requires the notice
+within 8 s, and the viewer meanwhile reads that the broadcast is interrupted, so it is 7 s. No timeout covers a permanent partition.
+
+### The counts of `fogrelay sessions`
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Too many plays after SIGTERM | The output ends at the next frame, but the player counted the rest of a released keyframe interval. Without a hold, it was one chunk in one of four runs | `PlayerOutput::accepts_chunks` closes the log |
+| Too few after a pause and a change of account | The edge had closed the channel, so it dropped the leave message: 124 of 175 plays after a pause of 9 s | The old session first gets up to 2 s to reconnect |
+
+Repeating the old totals in the next session, with the old lease as proof, would also cover a partition. It changes the protocol, and was not built.
+
+### Still open
+
+| Schedule | Trace |
+|---|---|
+| 100041021 | The edges lack the origin for over 7 s after `end-match`, and the viewer exits after `ended`. Its log has a `gap` from the first missed chunk, which is all that it knows |
+| 15005557, 15002351 | With 30% loss, no edge names the chunks before the session ends. The log has a `gap`, but the checker finds that losses do not explain every unanswered request |
+| 15008741 | As 15003146, but the discarded stripes are from fog nodes, which the harness still records as received |
+| 15003853 | Over TCP with 30% loss, chunks from index 64 on are skipped although they arrived. We suspect that their short headers preceded the status that names their epoch |
+| 100041331 | A paused player is denied, is restored, and then learns that its match had ended. The checker starts a new session at the denial, and finds no cause for `ended` |

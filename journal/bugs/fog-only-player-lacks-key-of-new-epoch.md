@@ -1,6 +1,6 @@
 # A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver.
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** the simulator: `decodable_chunk_skipped` in 4 of 1,500 schedules.
 
@@ -16,4 +16,12 @@ failed, among them `ContentKeyTest.RestartedOriginUsesNoKeyOfItsLog`. We reverte
 match is worse. A new origin does not know whether a match has ended since the last chunk. If it used the next key, viewers of
 that match could [decrypt the next one](content-key-decrypts-next-match.md). A fix needs the match of each key in the replicated log.
 
-**Test.** `scenarios/known-bugs/random-10000910.toml` is expected to fail.
+**Fix in 0.4.0.** The [stream index](../stream-index.md) has that match. An origin keeps the key if the span of its log's last chunk has
+the current match, no newer key is known, and that chunk is less than 30 s old. An origin that has missed `end-match` during such an outage
+uses the key until the edges pass the control on, as a running leader does. The index puts those chunks into the old match, so each match
+still starts with a key that no earlier viewer has. After a longer outage the key advances as before, and so this skip remains possible.
+
+Six traced schedules broke the rule for this reason, and now pass. In the four in which a partition of the player ended, the key came 0.6 to
+1 s later, so faster retries could not have met the checker's six round trips.
+
+**Tests.** `scenarios/random/random-10000910.toml`, `RestartKeyTest` and `RestartedOriginResumesOnlyTheNewestKeyOfTheSameMatch`.

@@ -117,8 +117,9 @@ def test_records_have_the_last_plays_of_an_account_that_a_paused_player_left(
 
     play_count = len(player.read_events("play"))
     wait_until(
-        lambda: sum(count_recorded_plays(operator, name) for name in ("first", "second"))
-        == play_count,
+        lambda: (
+            sum(count_recorded_plays(operator, name) for name in ("first", "second")) == play_count
+        ),
         f"records of {play_count} plays",
         timeout_s=5,
     )
@@ -140,8 +141,9 @@ def test_records_count_only_the_plays_that_were_written_after_sigterm(start_clus
         assert player.process.wait(timeout=30) == 0
     play_counts = {account: len(player.read_events("play")) for account, player in players.items()}
     wait_until(
-        lambda: {account: count_recorded_plays(operator, account) for account in players}
-        == play_counts,
+        lambda: (
+            {account: count_recorded_plays(operator, account) for account in players} == play_counts
+        ),
         f"records of {play_counts} plays",
         timeout_s=5,
     )
