@@ -53,7 +53,7 @@ def test_audit_merges_the_entries_of_different_releases(start_cluster) -> None:
     operator = Operator(cluster)
     operator.send_control("freeze-joins")
     (path,) = cluster.directory.rglob("edge-0/audit.jsonl")
-    # A server of bb1ba53 logs the request's time as an argument.
+    # A server of 0.1.0 logs the request's time as an argument.
     path.write_text(path.read_text().replace('"arguments":{}', '"arguments":{"time_us":1}'))
     entries = map(json.loads, operator.run_command("audit").stdout.splitlines())
     assert [entry["server_count"] for entry in entries if entry["action"] == "freeze-joins"] == [2]
