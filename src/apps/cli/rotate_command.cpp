@@ -100,8 +100,8 @@ class Rotation {
       print_failures(failures);
       throw std::runtime_error(
           "the previous keys are still accepted, because their retirement would lose controls. "
-          "Start an origin or, if one is running, repeat the controls that `fogrelay status` "
-          "names. Then repeat this command");
+          "Start an origin or, if one is running, repeat the controls that `fogrelay audit` "
+          "lists. Then repeat this command");
     }
   }
 
