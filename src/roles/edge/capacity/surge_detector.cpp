@@ -14,9 +14,9 @@ constexpr Duration hold_duration = 2s;
 }  // namespace
 
 void SurgeDetector::run_tick(TimePoint now, int player_count) {
-  const bool is_input_queued = total_delay_ > scale_duration(min_input_delay, message_count_);
+  is_input_queued_ = total_delay_ > scale_duration(min_input_delay, message_count_);
   if (lost_count_ > min_lost_count * player_count &&
-      (is_input_queued || lost_count_ > max_lost_count * capacity_ratio_)) {
+      (is_input_queued_ || lost_count_ > max_lost_count * capacity_ratio_)) {
     end_time_ = now + hold_duration;
   }
   const double elapsed = to_seconds(now - std::exchange(tick_time_, now));

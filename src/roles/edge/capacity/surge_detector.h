@@ -30,12 +30,15 @@ class SurgeDetector {
   void run_tick(TimePoint now, int player_count);
 
   [[nodiscard]] bool has_surge(TimePoint now) const { return now < end_time_; }
+  // True if the latest messages have waited for CPU time.
+  [[nodiscard]] bool is_input_queued() const { return is_input_queued_; }
 
  private:
   double capacity_ratio_;
   double lost_count_ = 0;  // These three decay.
   Duration total_delay_{};
   double message_count_ = 0;
+  bool is_input_queued_ = false;
   TimePoint tick_time_;
   TimePoint end_time_ = infinite_past;
 };

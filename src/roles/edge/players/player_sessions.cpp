@@ -384,7 +384,8 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   if (const TimePoint* time = session.key ? find_value(takeover_times_, *session.key) : nullptr)
     status.takeover_age = now - *time;
   status.direct_mask = session.direct_mask;
-  status.is_delayed = context_.is_egress_delayed || now < context_.stale_input_end_time;
+  status.is_delayed = context_.is_egress_delayed || now < context_.stale_input_end_time ||
+                      context_.surge.is_input_queued();
   status.queue_delay = std::max(0us, context_.get_excess_backlog());
   status.awaits_start = session.needs_start && !session.start_sequence.is_set();
   status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);

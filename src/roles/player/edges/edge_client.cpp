@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
 constexpr Duration renewal_interval = 2s;
-constexpr Duration standby_renewal_interval = channel_idle_timeout / 2;
+constexpr Duration standby_renewal_interval = channel_idle_timeout * 2 / 3;
 // An earlier update would cost the edge more in further statuses than the saved datagram.
 constexpr Duration max_update_advance = renewal_interval / 4;
 constexpr Duration max_tick_interval = 150ms;
@@ -23,7 +23,10 @@ constexpr Duration max_probe_interval = 800ms;
 constexpr Duration supply_report_interval = 100ms;
 // A further handshake would cost the edge as much as the renewals of two minutes.
 constexpr Duration standby_duration = 60s;
+constexpr Duration standby_spread = 10s;
 constexpr Duration surge_duration = 2s;  // After the last message that reports a request surge.
+constexpr Duration busy_duration = renewal_interval * 3 / 2;
+constexpr Duration max_busy_queue_delay = 50ms;
 constexpr Duration surge_update_interval = 400ms;
 constexpr Duration switch_report_delay = 1s;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
@@ -113,6 +116,8 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now + random_.add_jitter(failed_edge_interval);
     edge.set_unavailable(true, now + unavailable_duration);
   } else if (const auto* status = reception.find_message<EdgeStatus>()) {
+    if (status->is_delayed && status->queue_delay < max_busy_queue_delay)
+      edge.busy_end_time = now + busy_duration;
     if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_)
       base_totals_ = acknowledged_totals_ = reported_totals_;
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
@@ -186,6 +191,12 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   edge.set_unavailable(is_unavailable, now + unavailable_duration);
   edge.is_lease_confirmed = status.is_admitted;
   edge.queue_delay = status.queue_delay;
+  // No edge would have the CPU time for the handshakes of all players during a large failure.
+  if (status.should_hold_keyframes) {
+    if (standby_start_time_ == infinite_future)
+      standby_start_time_ = now + scale_duration(standby_spread, random_.generate_fraction());
+    standby_end_time_ = now + standby_duration;
+  }
   edge.free_stripe_count = std::min(status.free_stripe_count, data_stripe_count);
   // On a long path, refusals end before the player has heard all edges, so it is never starved.
   const bool is_refused = planner_.is_refused(now) && edges_.back().granted_mask == 0 &&
@@ -347,8 +358,7 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   const bool needs_supply = is_home || edge.has_shortfall;
   if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
       !edge.is_awaiting_status) {
-    if (now >= standby_end_time_ || !edge.is_established() || index != edges_.find_second_edge(now))
-      return close_if_idle(now, edge);
+    if (!needs_standby(now, index)) return close_if_idle(now, edge);
     if (now - edge.get_request_time() > standby_renewal_interval) probe_edge(now, edge);
     return;
   }
@@ -440,8 +450,10 @@ void EdgeClient::connect_second_edge(TimePoint now) {
   const bool has_failure =
       std::ranges::any_of(edges_, [&](const EdgeConnection& edge) { return edge.is_silent(now); });
   const EdgeConnection& second_edge = edges_[edges_.find_second_edge(now)];
-  const bool needs_all =
-      !second_edge.is_open() && (has_failure || edges_.is_handshake_overdue(now, second_edge));
+  // Edges are busy together, and then drop handshakes. More handshakes would keep them busy.
+  const bool is_busy = edges_.get_current().is_busy(now) && !edges_.get_current().is_silent(now);
+  const bool needs_all = !second_edge.is_open() && !is_busy &&
+                         (has_failure || edges_.is_handshake_overdue(now, second_edge));
   for (EdgeConnection& edge : edges_) {
     if (&edge != &second_edge && !needs_all) continue;
     edge.use_time = now;
@@ -449,7 +461,7 @@ void EdgeClient::connect_second_edge(TimePoint now) {
       probe_edge(now, edge);
   }
   const std::optional<TimePoint> failure_time = edges_.find_standby_failure_time(now);
-  if (!failure_time) return;
+  if (!failure_time || is_busy) return;
   // Until the first edge answers a later request, a queue on the player's link may be the cause.
   if (edges_.front().echo_time >= *failure_time) return sites_.replace_standby_edges();
   if (sites_.has_unselected_sites()) probe_edge(now, edges_.front());
@@ -485,6 +497,12 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
   return is_stalled && (is_home || edge.is_usable(now)) &&
          now - edge.get_request_time() >
              std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
+}
+
+bool EdgeClient::needs_standby(TimePoint now, std::size_t index) const {
+  const bool may_connect = now >= standby_start_time_ && !edges_.get_current().is_busy(now);
+  return now < standby_end_time_ && (may_connect || edges_[index].is_established()) &&
+         index == edges_.find_second_edge(now);
 }
 
 void EdgeClient::close_if_idle(TimePoint now, EdgeConnection& edge) {

@@ -134,6 +134,8 @@ class EdgeClient {
   // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
                                        bool is_home) const;
+  // True if the channel to edges_[index] should be open in case the player needs a second edge.
+  [[nodiscard]] bool needs_standby(TimePoint now, std::size_t index) const;
   void close_if_idle(TimePoint now, EdgeConnection& edge);
   // Adds the chunk counts and the delay that no update has had, and repeats unanswered counts.
   void add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update);
@@ -168,8 +170,10 @@ class EdgeClient {
   SequenceNumber playback_sequence_;
   SequenceNumber step_down_sequence_;
   SequenceNumber replaced_sequence_;
-  std::uint32_t lost_stripe_count_ = 0;         // Since the last update to the home edge.
-  TimePoint standby_end_time_ = infinite_past;  // Until then, the second edge's channel stays open.
+  std::uint32_t lost_stripe_count_ = 0;  // Since the last update to the home edge.
+  // Between these, the player opens a channel to the second edge, and keeps it until the end.
+  TimePoint standby_start_time_ = infinite_future;
+  TimePoint standby_end_time_ = infinite_past;
   // Of the latest update with totals, which went to the edge of report_site_id_.
   PlaybackTotals reported_totals_;
   std::optional<std::uint32_t> report_site_id_;

@@ -63,6 +63,7 @@ struct EdgeConnection : SiteConnection {
   TimePoint repair_refusal_end_time = infinite_past;
   TimePoint repair_timeout_time = infinite_past;  // A repair was neither received nor refused.
   TimePoint surge_end_time = infinite_past;       // See EdgeStatus::has_request_surge.
+  TimePoint busy_end_time = infinite_past;  // A status was delayed, and not by a lack of bandwidth.
 
   // Hides SiteConnection::is_usable.
   [[nodiscard]] bool is_usable(TimePoint now) const {
@@ -97,6 +98,7 @@ struct EdgeConnection : SiteConnection {
            repair_refusal_end_time > now + min_overload_delay;
   }
   [[nodiscard]] bool has_surge(TimePoint now) const { return now < surge_end_time; }
+  [[nodiscard]] bool is_busy(TimePoint now) const { return has_surge(now) || now < busy_end_time; }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
     return sequence > grant_sequence ? granted_mask : previous_mask;
   }
