@@ -50,12 +50,13 @@ There were 15. The saved schedules and 34 seeds that failed at `70b4fb0` added t
 | A wait for an expired chunk | 446 | After a pause, the player waited 2 s for the header of an epoch's first chunk, which had expired | No wait for an expired chunk |
 | A held skip | 10097, 10371, 1295 | **We had blamed the chunk's unknown age, wrongly.** The skip was on time, but the log held it for 300 ms, since no status had put the chunk into the match | A direct stripe proves the match, unlike a repair: an edge pushes no chunk of a break, and ends its grants at a new match |
 
-Three failures were the simulator's:
+Four errors were the simulator's:
 
 | Seeds | Error | Change |
 |---|---|---|
 | 186 | No server received `end-match`, but the harness gave `start-match` the next serial, which ends the match | The checker counts that as an end |
 | 557 | An origin that was cut off from everything sealed chunks with the old key. With no reachable origin, "every origin has the control" was vacuously true | Those uses of a key do not count |
+| 5, 137, 557 | `direct_stripe_revoked` excused an ended match's stripes only until `start-match`. After a break of 0.2 s, sessions outlast that | It excuses a session that was admitted before the end of that break |
 | 15003146 | After a pause of over 20 s, the browser's driver closes its connections and discards their input. The harness recorded the first stripe before that | It tells the driver of the pause first |
 
 ### The timeout of `ended`
@@ -70,7 +71,7 @@ within 8 s, and the viewer meanwhile reads that the broadcast is interrupted, so
 
 | Bug | Cause | Fix |
 |---|---|---|
-| Too many plays after SIGTERM | The output ends at the next frame, but the player counted the rest of a released keyframe interval. Without a hold, it was one chunk in one of four runs | `PlayerOutput::accepts_chunks` closes the log |
+| Too many plays after SIGTERM | The output ends at the next frame, but the player counted the rest of a released keyframe interval. Without a hold, one run counted one chunk too many | `PlayerOutput::accepts_chunks` closes the log |
 | Too few after a pause and a change of account | The edge had closed the channel, so it dropped the leave message: 124 of 175 plays after a pause of 9 s | The old session first gets up to 2 s to reconnect |
 
 Repeating the old totals in the next session, with the old lease as proof, would also cover a partition. It changes the protocol, and was not built.

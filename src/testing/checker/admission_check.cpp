@@ -160,7 +160,11 @@ class AdmissionChecker {
 
   // True if the session's match may have ended by `time`, or its account may have been revoked.
   [[nodiscard]] bool may_lack_access(const SessionRecord& session, RunTime time) const {
-    return controls_.may_be_in_force(Control{ControlKind::end_match}, {time, time}) ||
+    const auto ends_session = [&](const ControlPeriod& period) {
+      return controls_.may_be_in_force(period, {time, time}) ||
+             (session.admission_time.value_or(never) <= period.undo_time && period.start <= time);
+    };
+    return std::ranges::any_of(controls_.list_periods({ControlKind::end_match}), ends_session) ||
            controls_.may_be_in_force({ControlKind::revoke_accounts, session.get_account()},
                                      {time, time});
   }
