@@ -217,6 +217,8 @@ class HttpAdminServer final : public AdminServer {
     entry.result =
         response.status == 200 ? "ok" : response.body.substr(0, response.body.find('\n'));
     audit_log_.add_entry(entry);
+    // A query changes nothing, and an export can have thousands of pages.
+    if (request.path == "/control") audit_log_.sync_entries();
     return response;
   }
 

@@ -1,5 +1,6 @@
 #include "apps/admin/audit_log.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 #include <mutex>
 
 #include "drivers/posix/clock.h"
+#include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/time_text.h"
 
 namespace fogrelay::admin {
@@ -93,6 +95,19 @@ void AuditLog::add_entry(const AuditEntry& entry) const {
     write_lines(path_, pending);
   } catch (const std::exception& error) {
     spdlog::error("cannot write to the audit log: {}. The entry is {}", error.what(), line);
+  }
+}
+
+void AuditLog::sync_entries() const {
+  try {
+    for (const std::filesystem::path& path : {path_, path_.parent_path() / "."}) {
+      const std::string operation = "cannot sync " + path.string();
+      const posix::FileDescriptor file{
+          posix::check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), operation)};
+      posix::check_system_call(fsync(file.get_value()), operation);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
   }
 }
 

@@ -33,6 +33,8 @@ class AuditLog {
 
   // A failure is logged with the entry, and does not stop the request. The entry is then pending.
   void add_entry(const AuditEntry& entry) const;
+  // Makes the written entries outlast a power loss. A failure is logged.
+  void sync_entries() const;
   // Returns false if entries remain pending.
   [[nodiscard]] bool write_pending_entries() const;
   // Page 0 has the pending entries, and those that begin in the last audit_page_size bytes. If

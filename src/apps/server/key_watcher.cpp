@@ -42,6 +42,7 @@ void KeyWatcher::audit_ring(const KeyRing& ring) const {
                                        {"first_fog_generation", phase.first_fog}},
                          .request_id = fmt::format("key-ring-{}", ring.get_version()),
                          .result = "ok"});
+  audit_log_->sync_entries();
 }
 
 void KeyWatcher::poll_files() {
