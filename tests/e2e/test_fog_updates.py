@@ -15,7 +15,7 @@ from processes import BUILD_DIRECTORY, run_command, run_fogrelay, stop_process, 
 from stream_checks import assert_no_skips
 
 STATIC_FOG = BUILD_DIRECTORY / "bin" / "fogrelay-fog"
-VERSION = re.search(r"\d+\.\d+\.\d+", run_command(STATIC_FOG, "--version").stdout)[0]
+VERSION = re.search(r"\d+\.\d+\.\d+", run_fogrelay("--version").stdout)[0]
 NEW_VERSION = re.sub(r"\d", "9", VERSION)
 
 
