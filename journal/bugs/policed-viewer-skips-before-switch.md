@@ -14,7 +14,7 @@ repairs, and a refused train counts only once playback has passed the playout de
 **Fix.** The player requested all its missing chunks at once, and the policer dropped stripes of each. [The window of narrow lines](../request-budget.md#towards-one-owner-of-the-downlink)
 now applies to it. A policer far below the rendition still costs about five chunks. The paragraphs after the next describe the tests before that fix.
 
-**Test.** `SlowLineTest.PolicedViewerIsLoweredBeforeItSkipsForASecond`.
+**Test.** `PolicedLineTest`.
 
 `PolicerLowersOnceAlthoughItBuildsNoQueue` also expected no skip under a policer of 3 Mbps, and passed by its timing alone. Over 40
 start times, 37 ms apart, the viewer skipped in 33 runs before [receipts](../receipts.md) changed the sizes of some messages, and in 35

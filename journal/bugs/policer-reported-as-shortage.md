@@ -12,7 +12,7 @@ Loss without a usable home edge counts as a shortage.
 chunks instead of 748. That preceded the other fix, and such runs vary widely. It was left out, because its effect on real black holes
 is unknown.
 
-**Test.** `SlowLineTest.OpenBugPolicerIsNotReportedAsAShortage`. With two sites, 8 fog nodes and a round trip of 0.4 ms, 2 of 300 policed
+**Test.** `PolicedLineTest`. With two sites, 8 fog nodes and a round trip of 0.4 ms, 2 of 300 policed
 players in `SmallCluster` show it.
 
 **In 0.4.0** none of 250 trials shows it, so the test is an ordinary one. No change aimed at its cause, which may still exist.

@@ -215,11 +215,13 @@ TEST(SlowLineTest, OpenBugPolicerBelowTheOnlyRenditionIsReportedWithin15Seconds)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
 }
 
-// Limits the lines of four players on an idle cluster to 960 kbps. Returns true if `predicate`
-// holds for a player in any of 100 trials, so that the result does not depend on one trial's
-// timing.
-bool has_policed_player(const std::function<bool(const TestNode&)>& predicate) {
-  for (int trial = 0; trial < 100; ++trial) {
+// Limits the lines of four players on an idle cluster to 960 kbps, at ten of 100 different times.
+// See journal/bugs/policer-reported-as-shortage.md.
+class PolicedLineTest : public testing::TestWithParam<int> {};
+
+TEST_P(PolicedLineTest, ViewerIsLoweredForItsLineBeforeItSkipsForASecond) {
+  for (int trial = GetParam(); trial < GetParam() + 10; ++trial) {
+    SCOPED_TRACE(trial);
     SmallCluster cluster{{}, 500, 8, 2, true, {make_track(7, 1500), make_track(8, 500)}};
     const std::vector<TestNode*> players = add_players(cluster, 4, 100us);
     cluster.run_for(3600ms + trial * 140ms);
@@ -227,25 +229,13 @@ bool has_policed_player(const std::function<bool(const TestNode&)>& predicate) {
     cluster.run_for(15s);
     for (const TestNode* player : players) {
       EXPECT_THAT(player->renditions, Contains(Pair(500, testing::_)));
-      if (predicate(*player)) return true;
+      EXPECT_THAT(player->renditions, testing::Not(Contains(Pair(500, shortage))));
+      EXPECT_LT(player->skipped_count, 7);
     }
   }
-  return false;
 }
 
-TEST(SlowLineTest, PolicedViewerIsLoweredBeforeItSkipsForASecond) {
-  const bool has_skipped =
-      has_policed_player([](const TestNode& player) { return player.skipped_count >= 7; });
-  EXPECT_FALSE(has_skipped);
-}
-
-// journal/bugs/policer-reported-as-shortage.md
-TEST(SlowLineTest, PolicerIsNotReportedAsAShortage) {
-  const bool has_shortage = has_policed_player([](const TestNode& player) {
-    return testing::Value(player.renditions, Contains(Pair(500, shortage)));
-  });
-  EXPECT_FALSE(has_shortage);
-}
+INSTANTIATE_TEST_SUITE_P(FirstTrials, PolicedLineTest, testing::Range(0, 100, 10));
 
 TEST(SlowLineTest, DistantViewerOnANarrowLineDoesNotRequestItsDirectStripesAgain) {
   SmallCluster cluster = make_ladder_cluster(50, 0);
