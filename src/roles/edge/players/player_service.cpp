@@ -16,6 +16,22 @@ namespace {
 constexpr PeerIndex access_slice_count = 10;
 // For a player that has an offer to step down.
 constexpr Duration surge_refusal_duration = 800ms;
+// Of the playout deadline. A longer backlog needs capacity that later joins cannot take.
+constexpr double short_backlog_ratio = 0.25;
+
+// The capacity that remains for a join's `backlog`. See journal/first-picture.md.
+ByteRate get_catch_up_rate(const EdgeContext& context, Duration backlog) {
+  const Ledger& ledger = context.ledger;
+  const StripeUsage<ByteRate>& rates = ledger.get_rates();
+  const bool is_short =
+      backlog <= scale_duration(context.settings.playout_deadline, short_backlog_ratio);
+  const ByteRate later_rate = is_short ? ByteRate{} : clamp_to_positive(ledger.get_headroom());
+  // What new players cannot get from fog nodes becomes direct stripes, which precede catch-up.
+  const ByteRate idle_fog_rate = clamp_to_positive(rates.supply - rates.fog);
+  return ledger.get_capacity() - ledger.get_load() -
+         std::max(clamp_to_positive(rates.edge_only - rates.direct),
+                  rates.unfilled + later_rate - idle_fog_rate);
+}
 
 const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
   return update.stream_name.empty() && !config.stream_names.empty() ? config.stream_names.front()
@@ -506,20 +522,19 @@ void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber a
 }
 
 bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start) {
-  const Ledger& ledger = context_.ledger;
-  const StripeUsage<ByteRate>& rates = ledger.get_rates();
-  // What new players cannot get from fog nodes becomes direct stripes, which precede catch-up.
-  const ByteRate idle_fog_rate = std::max(ByteRate{}, rates.supply - rates.fog);
-  const ByteRate spare_rate =
-      ledger.get_capacity() - ledger.get_load() - clamp_to_positive(rates.unfilled - idle_fog_rate);
-  const double spare_stripe_count = spare_rate / ledger.get_stripe_rate(track.id);
-  if (spare_stripe_count < 1) return false;
+  // The requests for a backlog would take the CPU time that admitted players' repairs lack.
+  if (context_.queue.lacks_cpu_time() || context_.queue.get_cpu_shortage().is_active(now) ||
+      context_.surge.has_surge(now)) {
+    return false;
+  }
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
-  const auto chunk_count =
-      static_cast<double>(std::distance(chunks.lower_bound(start), chunks.end()));
+  const Duration backlog = std::distance(chunks.lower_bound(start), chunks.end()) *
+                           track.meter.get_planning_cost().chunk_interval;
+  const double spare_stripe_count =
+      get_catch_up_rate(context_, backlog) / context_.ledger.get_stripe_rate(track.id);
+  if (spare_stripe_count < 1) return false;
   const TimePoint end_time = std::max(now, catch_up_end_time_) +
-                             scale_duration(track.meter.get_planning_cost().chunk_interval,
-                                            chunk_count * data_stripe_count / spare_stripe_count);
+                             scale_duration(backlog, data_stripe_count / spare_stripe_count);
   if (end_time - now > context_.settings.playout_deadline / 2) return false;
   catch_up_end_time_ = end_time;
   return true;

@@ -7,8 +7,8 @@
 namespace fogrelay::edge {
 namespace {
 
-// With delivery after it, a wait this long still starts playback within a second.
-constexpr Duration max_start_wait = 450ms;
+// Of the playout deadline. The remainder is for the player's request and its repairs.
+constexpr double max_start_age_ratio = 0.7;
 constexpr std::size_t max_random_access_count = 256;
 // Feeds use up to 12 times a chunk's size in parity, all at once. Later repairs use few stripes.
 constexpr Duration parity_retention = 250ms;
@@ -49,9 +49,7 @@ void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Byt
       random_access_sequences_.erase(random_access_sequences_.begin());
       history_sequence_ = *random_access_sequences_.begin();
     }
-    if (header.sequence == *random_access_sequences_.rbegin()) {
-      random_access_interval_ = origin_time - std::exchange(random_access_time_, origin_time);
-    }
+    if (header.sequence == *random_access_sequences_.rbegin()) random_access_time_ = origin_time;
   }
   chunks_.try_emplace(header.sequence, header, origin_time + clock_uncertainty,
                       std::move(sealed_chunk));
@@ -70,10 +68,9 @@ void ChunkStore::remove_expired(TimePoint now) {
 }
 
 SequenceNumber ChunkStore::choose_start_sequence(TimePoint now) const {
-  const Duration age = now - random_access_time_;
-  const bool is_next_near = random_access_interval_ - max_start_wait <= age;
-  return is_next_near || age > settings_.playout_deadline / 2 ? SequenceNumber{}
-                                                              : *random_access_sequences_.rbegin();
+  const Duration max_age = scale_duration(settings_.playout_deadline, max_start_age_ratio);
+  return random_access_time_ < now - max_age ? SequenceNumber{}
+                                             : *random_access_sequences_.rbegin();
 }
 
 SequenceNumber ChunkStore::find_start_after(SequenceNumber sequence) const {

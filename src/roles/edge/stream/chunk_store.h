@@ -71,8 +71,8 @@ class ChunkStore {
   [[nodiscard]] Duration get_stream_time(TimePoint now) const {
     return latest_header_.origin_time + (now - latest_origin_time_);
   }
-  // The random access point at which a player that joins now starts. It is not set if the player
-  // should wait for the next one, which costs the edge no catch-up traffic.
+  // The newest random access point, unless a player that joins now could not fetch it by its
+  // deadline.
   [[nodiscard]] SequenceNumber choose_start_sequence(TimePoint now) const;
   // The start for a player that has waited since the chunk `sequence`, even if it has expired:
   // the player must play or skip every chunk from there. It is not set if none has come yet.
@@ -87,7 +87,6 @@ class ChunkStore {
   std::set<SequenceNumber> random_access_sequences_;
   SequenceNumber history_sequence_{UINT64_MAX};  // That set is complete from this chunk on.
   TimePoint random_access_time_ = infinite_past;
-  Duration random_access_interval_ = Duration::max();
 };
 
 }  // namespace fogrelay::edge

@@ -3,10 +3,14 @@
 namespace fogrelay::player {
 namespace {
 
-// The status, the request and two repairs take this many round trips.
-constexpr std::int64_t catch_up_round_trip_count = 4;
+// The request and two repairs take this many round trips.
+constexpr std::int64_t catch_up_round_trip_count = 3;
 constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
 constexpr double max_drain_ratio = 0.5;      // Of the playout deadline.
+// These two are of the playout deadline. An older keyframe makes the requests of a narrow line due
+// all at once, and after a longer wait RenditionSwitcher releases it in the higher rendition.
+constexpr double max_offer_age_ratio = 0.45;
+constexpr double max_offer_wait_ratio = 0.25;
 
 }  // namespace
 
@@ -26,7 +30,7 @@ void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
     // An edge that announces a later admission has not searched the chunks before it.
     if (status.echoed_send_time == 0us && searched_sequence_.is_set()) return;
     searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);
-  } else if (status.start_sequence.is_set() && !is_start_too_old(status)) {
+  } else if (status.start_sequence.is_set() && !is_start_too_old(now, status)) {
     // Without a bound, the assembler marks the chunks as a backlog, which edges serve last. That
     // suits a join, but the chunks after a switch are due.
     if (is_switch_) add_start_bound(status);
@@ -35,15 +39,18 @@ void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
   }
 }
 
+Duration StartSelector::get_start_age(const EdgeStatus& status) const {
+  if (status.start_age > 0us) return status.start_age;
+  // The edge no longer has that chunk, or has yet to receive it.
+  const auto chunk_count = static_cast<std::int64_t>(status.latest_sequence.get_index()) -
+                           status.start_sequence.get_index() + 1;
+  return status.latest_age + chunk_count * stream_.get_chunk_interval();
+}
+
 void StartSelector::add_start_bound(const EdgeStatus& status) {
   if (status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) return;
-  // Older edges send no start_age. A burst of the encoder makes the estimate too low.
-  const Duration estimated_age = status.latest_age + (status.latest_sequence.get_index() -
-                                                      status.start_sequence.get_index() + 1) *
-                                                         stream_.get_chunk_interval();
-  stream_.get_deadlines().add_bound(
-      status.start_sequence,
-      stream_.get_earliest_send_time(status) - std::max(status.start_age, estimated_age));
+  stream_.get_deadlines().add_bound(status.start_sequence,
+                                    stream_.get_earliest_send_time(status) - get_start_age(status));
 }
 
 void StartSelector::search_keyframe(TimePoint now) {
@@ -51,34 +58,48 @@ void StartSelector::search_keyframe(TimePoint now) {
   assembler_.start_playback(now, searched_sequence_.get_next());
 }
 
-void StartSelector::limit_backlog(TimePoint now, double link_load) {
+bool StartSelector::limit_backlog(TimePoint now, double link_load, bool awaits_switch) {
   const SequenceNumber start = assembler_.get_next_sequence();
   // The first keyframe that may follow the admission is due, however narrow the line is.
   if (is_downlink_narrow_ || !assembler_.is_started() || assembler_.has_released() ||
       start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
-    return;
+    return false;
   }
   const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value + 1 - start.value) *
                            stream_.get_chunk_interval();
   if (scale_duration(backlog, link_load) <=
-      scale_duration(settings_.playout_deadline, max_drain_ratio * (1 - link_load))) {
-    return;
+          scale_duration(settings_.playout_deadline, max_drain_ratio * (1 - link_load)) &&
+      (!awaits_switch || may_await_offer(now))) {
+    return false;
   }
   is_downlink_narrow_ = true;
   assembler_.cancel_start();
   record_admission(now, admission_sequence_);
+  return true;
 }
 
-bool StartSelector::is_start_too_old(const EdgeStatus& status) const {
+bool StartSelector::may_await_offer(TimePoint now) {
+  const Duration deadline = settings_.playout_deadline;
+  if (!offer_end_time_) {
+    const TimePoint end_time =
+        stream_.get_deadlines().get_min_origin_time(assembler_.get_next_sequence()) +
+        scale_duration(deadline, max_offer_age_ratio);
+    offer_end_time_ =
+        now + stream_.get_min_rtt() > end_time
+            ? now
+            : std::min(end_time, now + scale_duration(deadline, max_offer_wait_ratio));
+  }
+  return now < *offer_end_time_;
+}
+
+bool StartSelector::is_start_too_old(TimePoint now, const EdgeStatus& status) const {
   if (status.start_sequence > admission_sequence_) return false;
   if (is_downlink_narrow_) return true;
-  // An edge that is catching up with the origin understates the backlog.
-  const SequenceNumber latest_sequence = stream_.get_latest_sequence();
-  if (status.latest_sequence.get_epoch() < latest_sequence.get_epoch()) return true;
-  const auto chunk_count = static_cast<std::int64_t>(latest_sequence.get_index()) -
-                           status.start_sequence.get_index() + 1;
-  return chunk_count * stream_.get_chunk_interval() +
-             catch_up_round_trip_count * stream_.get_min_rtt() >
+  // An edge that is catching up with the origin may have an earlier epoch.
+  if (status.start_sequence.get_epoch() < stream_.get_latest_sequence().get_epoch()) return true;
+  const TimePoint send_time = stream_.get_earliest_send_time(status);
+  const Duration transit_time = send_time == infinite_past ? 0us : now - send_time;
+  return get_start_age(status) + transit_time + catch_up_round_trip_count * stream_.get_min_rtt() >
          scale_duration(settings_.playout_deadline, max_catch_up_ratio);
 }
 

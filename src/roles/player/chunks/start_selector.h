@@ -1,5 +1,5 @@
 // Selects the chunk at which playback starts: the latest keyframe, or the next one if the path or
-// the downlink could not fetch the backlog in time. See journal/requests-before-the-deadline.md.
+// the downlink could not fetch the backlog in time. See journal/first-picture.md.
 #pragma once
 
 #include "roles/player/chunks/chunk_assembler.h"
@@ -26,8 +26,13 @@ class StartSelector {
   void search_keyframe(TimePoint now);
   // Waits for the next keyframe instead, if the start preceded the admission and the line could not
   // fetch that backlog in time. `link_load` is the share of the line that the live stream takes.
-  void limit_backlog(TimePoint now, double link_load);
+  // With `awaits_switch`, it is that of a lower rendition, which the edge has yet to offer.
+  // Returns true if it has cancelled the start.
+  bool limit_backlog(TimePoint now, double link_load, bool awaits_switch = false);
+  // As LinkEstimator::get_burst_size. One request for the backlog may name that many stripes.
+  void set_burst_size(std::uint32_t size) { burst_size_ = size; }
 
+  [[nodiscard]] std::uint32_t get_burst_size() const { return burst_size_; }
   // The first chunk that the player must play or skip. It is not set before the first admission.
   [[nodiscard]] SequenceNumber get_playback_position() const;
   [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }
@@ -36,7 +41,11 @@ class StartSelector {
 
  private:
   // True if the start is a past chunk that could not be fetched and repaired by its deadline.
-  [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
+  [[nodiscard]] bool is_start_too_old(TimePoint now, const EdgeStatus& status) const;
+  // When the edge sent `status`.
+  [[nodiscard]] Duration get_start_age(const EdgeStatus& status) const;
+  // True while the offer of a lower rendition can still replace the start.
+  [[nodiscard]] bool may_await_offer(TimePoint now);
   void add_start_bound(const EdgeStatus& status);
 
   const Settings& settings_;
@@ -45,6 +54,8 @@ class StartSelector {
   SequenceNumber admission_sequence_;
   SequenceNumber searched_sequence_;
   TimePoint start_request_time_;  // Later updates ask for the first start after admission.
+  std::optional<TimePoint> offer_end_time_;
+  std::uint32_t burst_size_ = 0;
   bool is_switch_ = false;
   bool has_search_gap_ = false;
   bool is_downlink_narrow_ = false;

@@ -52,6 +52,9 @@ constexpr Duration max_passing_lag = 50ms;
 constexpr Duration max_padding_lag = 150ms;
 constexpr Duration repair_queue_duration = 40ms;
 constexpr std::uint32_t min_window_size = 4;
+constexpr Duration burst_duration = 60ms;  // A line's queue usually holds 100 ms or more.
+// A receiver that reads packets in batches overestimates its line.
+constexpr std::uint32_t max_burst_size = 3 * data_stripe_count;
 
 Bitrate scale_rate(Bitrate rate, double ratio) {
   return Bitrate::from_bytes_per_second(rate.get_bytes_per_second() * ratio);
@@ -140,7 +143,23 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   if (rate_)
     window_size_ =
         compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
+  if (!input.has_released) limit_first_requests(now, input);
   return std::exchange(requests_, {});
+}
+
+void LinkEstimator::limit_first_requests(TimePoint now, const LinkInput& input) {
+  // Further chunks would overflow a narrow line's queue, and displace the train's stripes.
+  if (awaits_measurement()) {
+    window_size_ = 0;
+    measurement_time_ = now;
+  }
+  if (window_size_) window_size_ = std::min(*window_size_, data_stripe_count);
+  // The edge's offer of a lower rendition must not queue behind chunks that will not play.
+  const Bitrate limit = get_rendition_limit(input.renditions);
+  if (limit != Bitrate{} && limit < input.current_rate &&
+      now - measurement_time_ < settings_->playout_deadline * 3 / 4) {
+    window_size_ = 0;
+  }
 }
 
 bool LinkEstimator::is_below_lowest(const LinkInput& input) const {
@@ -177,6 +196,12 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
   if (counts.received_count < complete_train_count &&
       counts.received_count + counts.lost_count < counts.requested_count) {
     return;
+  }
+  if (counts.received_count >= min_measured_count) {
+    train_rate_ = peak_rate;
+    burst_size_ = static_cast<std::uint32_t>(std::min<double>(
+        peak_rate.get_bytes_per_second() * to_seconds(burst_duration) / get_stripe_size(input),
+        max_burst_size));
   }
   const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
   if (is_valid && trains_.is_spacing_regular() &&
@@ -431,9 +456,10 @@ Bitrate LinkEstimator::get_rendition_limit(std::span<const CatalogTrack> renditi
 }
 
 double LinkEstimator::get_load(Bitrate payload_rate) const {
-  return rate_ ? get_wire_rate(payload_rate).get_bytes_per_second() /
-                     std::max(1.0, rate_->get_bytes_per_second())
-               : 0;
+  const std::optional<Bitrate> rate = rate_ ? rate_ : train_rate_;
+  return rate ? get_wire_rate(payload_rate).get_bytes_per_second() /
+                    std::max(1.0, rate->get_bytes_per_second())
+              : 0;
 }
 
 // What the live stripes leave of a round trip, and a short queue. The line would drop any more, and

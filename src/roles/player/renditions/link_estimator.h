@@ -55,10 +55,13 @@ class LinkEstimator {
   [[nodiscard]] std::optional<Bitrate> get_rate() const { return rate_; }
   // The mean rate of the highest of `renditions` that fits, or of the lowest. Zero: all fit.
   [[nodiscard]] Bitrate get_rendition_limit(std::span<const CatalogTrack> renditions) const;
-  // The share of the line that a stream of `payload_rate` takes, or 0 without get_rate.
+  // The share of the line that a stream of `payload_rate` takes, or 0 before the first train.
+  // Without get_rate, jitter or a busy edge may have raised it.
   [[nodiscard]] double get_load(Bitrate payload_rate) const;
   // How many requested stripes may be outstanding.
   [[nodiscard]] std::optional<std::uint32_t> get_window_size() const { return window_size_; }
+  // How many stripes the line's queue takes at once, or 0 before the first train.
+  [[nodiscard]] std::uint32_t get_burst_size() const { return burst_size_; }
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
   // True if the line is below the lowest rendition, and that is no short fault.
   [[nodiscard]] bool is_insufficient() const { return is_insufficient_; }
@@ -101,6 +104,8 @@ class LinkEstimator {
   // estimate if `measured_rate` then confirms it, and otherwise zero.
   [[nodiscard]] Bitrate get_retained_rate(TimePoint now, Bitrate measured_rate) const;
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
+  // Lowers window_size_ before the first chunk has been released.
+  void limit_first_requests(TimePoint now, const LinkInput& input);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
   void run_probe(TimePoint now, const LinkInput& input);
   void run_padding(TimePoint now, const LinkInput& input);
@@ -123,6 +128,8 @@ class LinkEstimator {
   State state_ = State::measuring;
   LinkRequests requests_;
   std::optional<Bitrate> rate_;
+  std::optional<Bitrate> train_rate_;  // The peak of the last measurement, valid or not.
+  std::uint32_t burst_size_ = 0;
   std::optional<std::uint32_t> window_size_;
   Bitrate peak_rate_;  // These two are of the last congestion.
   bool is_policed_ = false;
@@ -133,6 +140,7 @@ class LinkEstimator {
   Bitrate padded_rate_;         // The highest that the line has carried in this probe.
   int failed_train_count_ = 0;  // Consecutive ones without a result.
   Duration min_playback_delay_ = Duration::max();  // Since the last switch or congestion.
+  TimePoint measurement_time_ = infinite_past;     // When the join's measurement ended.
   TimePoint deficit_end_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
   TimePoint repair_timeout_time_ = infinite_past;

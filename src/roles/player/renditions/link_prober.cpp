@@ -56,11 +56,20 @@ void LinkProber::run_tick(TimePoint now, bool is_lowering) {
             .recent_wire_rate = stream.get_recent_wire_rate()});
   if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
   if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
-  if (!timeline_.has_switched())
-    timeline_.get_current().get_start().limit_backlog(now, link_.get_load(rate));
+  if (!timeline_.has_switched()) limit_catch_up(now, *ladder, rate);
   timeline_.get_fog().set_takes_extras(!link_.get_window_size());
   client_.describe_downlink(link_.get_rate().value_or(Bitrate{}), link_.is_insufficient(),
                             link_.get_queue_delay(now));
+}
+
+void LinkProber::limit_catch_up(TimePoint now, const CatalogStream& ladder, Bitrate rate) {
+  StartSelector& start = timeline_.get_current().get_start();
+  start.set_burst_size(link_.get_burst_size());
+  const Bitrate limit = link_.get_rendition_limit(ladder.renditions);
+  const Bitrate fitting_rate = limit == Bitrate{} ? rate : std::min(rate, limit);
+  // The edge announces the next keyframe only once it knows that the player waits for it.
+  if (start.limit_backlog(now, link_.get_load(fitting_rate), /*awaits_switch=*/fitting_rate < rate))
+    client_.get_edges().get_current().expedite_request(now, 0us);
 }
 
 std::size_t LinkProber::count_supplied_stripes() const {

@@ -16,6 +16,8 @@ class LinkProber {
   void run_tick(TimePoint now, bool is_lowering);
 
  private:
+  // Fits the join's backlog to the line. `rate` is that of the current rendition.
+  void limit_catch_up(TimePoint now, const CatalogStream& ladder, Bitrate rate);
   [[nodiscard]] Duration get_delivery_delay(TimePoint now) const;
   [[nodiscard]] SequenceNumber choose_train_sequence(TimePoint now) const;
   [[nodiscard]] std::size_t count_supplied_stripes() const;

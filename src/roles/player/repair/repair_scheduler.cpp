@@ -21,6 +21,8 @@ constexpr Duration slow_edge_duration = 1s;      // After a timeout.
 void RepairScheduler::run_tick(TimePoint now) {
   if (!assembler_.is_started()) return;
   outstanding_count_ = count_outstanding_stripes(now);
+  // One request then refills the window for several chunks.
+  if (!is_window_full()) burst_size_ = subscription_.get_start().get_burst_size();
   for (auto& [sequence, chunk] : assembler_.get_chunks()) {
     if (client_.is_replaced(stream_.get_track_id(), sequence)) break;
     if (chunk.is_known() && !chunk.header) schedule_chunk(now, sequence, chunk);
@@ -192,8 +194,9 @@ std::uint32_t RepairScheduler::count_outstanding_stripes(TimePoint now) const {
 
 // An edge answers at its own line rate, and a narrow downlink drops what it cannot queue.
 bool RepairScheduler::is_window_full() const {
-  return outstanding_count_ * stream_.get_chunk_interval() >=
-         data_stripe_count * (stream_.get_min_rtt() * 3 / 2 + catch_up_queue_duration);
+  return outstanding_count_ >= burst_size_ &&
+         outstanding_count_ * stream_.get_chunk_interval() >=
+             data_stripe_count * (stream_.get_min_rtt() * 3 / 2 + catch_up_queue_duration);
 }
 
 void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
@@ -281,11 +284,13 @@ void RepairScheduler::remove_timed_out(TimePoint now, PendingChunk& chunk) {
 std::optional<std::size_t> RepairScheduler::choose_edge(TimePoint now, std::uint32_t attempt_count,
                                                         bool is_urgent) const {
   std::size_t index = edges_.get_current_index();
-  // An edge that answers has the request in its queue, and asking another would duplicate it.
+  const std::size_t other_index = edges_.find_alternative(now, index);
+  // An edge that answers has the request in its queue, and asking another would duplicate it. A
+  // browser's handshake with the other edge can outlast the chunk.
   if (now < edges_[index].repair_refusal_end_time ||
       (attempt_count > 0 && !edges_[index].has_surge(now) &&
-       (is_urgent || edges_[index].has_missed_response()))) {
-    index = edges_.find_alternative(now, index);
+       ((is_urgent && edges_[other_index].is_open()) || edges_[index].has_missed_response()))) {
+    index = other_index;
   }
   return now < edges_[index].repair_refusal_end_time ? std::nullopt : std::optional{index};
 }

@@ -73,6 +73,7 @@ class RepairScheduler {
   EdgeSet& edges_ = client_.get_edges();
   std::vector<PlannedRepair> plan_;
   RepairLimits limits_;
+  std::uint32_t burst_size_ = 0;         // Zero while earlier requests fill the window.
   std::uint32_t outstanding_count_ = 0;  // Stripes that edges have yet to send.
 };
 

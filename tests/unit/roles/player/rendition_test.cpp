@@ -260,7 +260,9 @@ TEST(RenditionTest, RaisedViewerLeavesAStoppedRenditionAtItsEndForTheAdmittedOne
 
 TEST(RenditionTest, FirstChunkHasItsRenditionIfTheRepliesToTheJoinAreLost) {
   SmallCluster cluster = make_ladder_cluster(50, 0);
-  cluster.run_for(800ms);
+  // The join follows the last keyframe by 1.8 s, so it waits for the next one.
+  cluster.set_keyframe_interval(2s);
+  cluster.run_for(4s - cluster.get_time().time_since_epoch() % 2s - 200ms);
   TestNode& player = cluster.add_viewer("", "viewer", {2'400'000});
   // Only the announcement of the keyframe arrives.
   TimePoint announcement_time = infinite_past;
