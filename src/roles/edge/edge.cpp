@@ -1,5 +1,6 @@
 #include "roles/edge/edge.h"
 
+#include <atomic>
 #include <utility>
 
 #include "roles/edge/admission_controller.h"
@@ -62,7 +63,11 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   [[nodiscard]] DecodeResult decode_datagram(ByteView datagram, Bytes& output) const override {
-    return opener_.decode_datagram(datagram, output);
+    const DecodeResult result = opener_.decode_datagram(datagram, output);
+    // In a surge, players pace their requests, and a repair finishes the rendition that they leave.
+    return result == DecodeResult::sheddable && has_surge_.load(std::memory_order_relaxed)
+               ? DecodeResult::essential
+               : result;
   }
 
   // A request costs more in cache misses than in instructions, so those of a batch overlap.
@@ -319,6 +324,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     admission_.run_tick(now_, {get_sustained_rate(egress_.get_capacity())},
                         follower_.are_origins_silent(now_));
     players_.run_tick(now_);
+    if (const bool has_surge = context_.surge.has_surge(now_); has_surge != has_surge_)
+      has_surge_ = has_surge;
     streams_.send_claims(now_, players_.get_limiter().collect_claims(now_));
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
@@ -412,6 +419,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   EdgeContext context_;
   std::map<TrackId, EdgeTrack>& tracks_ = context_.tracks.get_tracks();
   PacketOpener opener_;
+  std::atomic<bool> has_surge_ = false;  // For decode_datagram.
   ReplyBatch replies_;
   ClientIdentity identity_;
   ChunkSequencer sequencer_{context_.settings, *this};

@@ -206,7 +206,9 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   const bool is_full = survey_.headroom < context_.tracks.get_largest_track().get_stream_rate();
   waiting_count_ = is_full ? static_cast<std::uint32_t>(waiting_count) : 0;
   if (has_lowered_players()) shortage_end_time_ = now + shortage_duration;
-  if (!context_.surge.has_surge(now)) restore_players(now);
+  // The players step down by themselves, and each further offer costs CPU time.
+  if (context_.surge.has_surge(now)) return;
+  restore_players(now);
   if (!has_own_lowered_players()) restored_time_ = now;
   is_restoration_covered_ =
       now - restored_time_ < max_covered_wait &&

@@ -28,6 +28,8 @@ constexpr Duration surge_duration = 2s;  // After the last message that reports 
 constexpr Duration busy_duration = renewal_interval * 3 / 2;
 constexpr Duration max_busy_queue_delay = 50ms;
 constexpr Duration surge_update_interval = 400ms;
+constexpr Duration paced_update_interval = 150ms;
+constexpr Duration max_paced_interval = 800ms;
 constexpr Duration switch_report_delay = 1s;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 // A scheduler's handshake and answer, a subscription, and the first stripe.
@@ -297,9 +299,14 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
   const bool has_shortfall = std::ranges::any_of(edges_, &EdgeConnection::has_shortfall);
   // At edges that lack only bandwidth, a backoff would cost attempts and gain nothing.
   const EdgeConnection& home = edges_.get_current();
-  budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_shortfall && home.queue_delay == 0us));
+  budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_shortfall && home.queue_delay == 0us),
+                     is_paced(now));
   const StripeSet connecting = has_shortfall ? supply.expected & ~supply.live : StripeSet{};
   fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
+  const auto live_count = std::min(
+      data_stripe_count, static_cast<std::uint32_t>(timeline_.get_fog().get_supply().live.count()));
+  lost_stripe_count_ +=
+      std::max(live_count, std::exchange(live_stripe_count_, live_count)) - live_count;
   const std::size_t usable_index = edges_.select_current(now);
   for (EdgeConnection& edge : edges_) {
     if (edge.is_silent(now) &&
@@ -362,10 +369,7 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
     if (now - edge.get_request_time() > standby_renewal_interval) probe_edge(now, edge);
     return;
   }
-  if (edge.has_surge(now) && now - edge.get_request_time() < surge_update_interval &&
-      now < edge.next_request_time) {
-    return;
-  }
+  if (now < std::min(edge.next_request_time, get_paced_time(now, edge))) return;
   if (is_home && now < switch_report_time_ && (mask | edge.sent_mask) == 0) return;
   const bool has_new_supply =
       needs_supply && is_discovery_complete_ && is_supply_report_needed(edge) &&
@@ -394,23 +398,19 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
         // Edges refuse every request of a line that is below the lowest rendition.
         .downlink_delay = is_downlink_slow_ ? config_.cluster->settings.playout_deadline
                                             : queue_weight * downlink_delay_};
-    bool is_repeated = false;
     std::erase_if(batch, [&](const QueuedRepair& queued) {
       if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
           message.requests.size() == max_count) {
         return false;
       }
       message.requests.push_back(queued.request);
-      is_repeated |= queued.is_repeated;
       requested_count_ += count_stripes(queued.request.mask);
       return true;
     });
     // A window already limits the requests on a narrow line, and those after a join or a switch.
     if (is_discovery_complete_ && !is_downlink_narrow()) budget_.record_request(now);
-    // An edge with queued input drops separate requests, but no update.
-    const bool may_be_shed = is_repeated && edge.is_home && edge.has_surge(now);
     // The update takes at most the other half of the message.
-    if ((may_be_shed || can_advance_update(now, edge, max_update_advance)) &&
+    if (can_advance_update(now, edge, max_update_advance) &&
         message.requests.size() <= max_count / 2) {
       message.track_id = track_id;
       edge.use_time = now;
@@ -440,7 +440,7 @@ void EdgeClient::restart_sessions(TimePoint now) {
 
 void EdgeClient::restart_discovery() {
   planner_ = {};
-  fog_stripe_count_ = 0;
+  fog_stripe_count_ = live_stripe_count_ = 0;
   is_discovery_complete_ = false;
 }
 
@@ -497,6 +497,23 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
   return is_stalled && (is_home || edge.is_usable(now)) &&
          now - edge.get_request_time() >
              std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
+}
+
+// Each lost source changes the direct stripes, and the first report of a surge may come too late.
+bool EdgeClient::is_paced(TimePoint now) const {
+  return has_surge(now) || (step_down_sequence_.is_set() && standby_start_time_ != infinite_future);
+}
+
+TimePoint EdgeClient::get_paced_time(TimePoint now, const EdgeConnection& edge) const {
+  if (!is_paced(now) && !edge.has_surge(now)) return infinite_past;
+  // The other edges are slow too.
+  if (has_surge(now) && !edge.is_home && edge.is_established() && edge.is_awaiting_status &&
+      !edges_.get_current().is_silent(now) && &edge != &edges_.get_current())
+    return edge.get_request_time() + max_paced_interval;
+  const Duration interval = edge.has_surge(now) ? surge_update_interval : paced_update_interval;
+  // The wait for an answer doubles.
+  const Duration silence = edge.is_awaiting_response() ? edge.get_silence(now) : 0us;
+  return edge.get_request_time() + std::clamp(silence / 2, interval, max_paced_interval);
 }
 
 bool EdgeClient::needs_standby(TimePoint now, std::size_t index) const {

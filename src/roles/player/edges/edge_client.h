@@ -14,7 +14,6 @@ struct QueuedRepair {
   std::size_t edge_index = 0;
   bool is_catch_up = false;
   StripeRequest request;
-  bool is_repeated = false;  // An earlier request has timed out.
 };
 using RepairBatch = std::vector<QueuedRepair>;
 
@@ -71,7 +70,6 @@ class EdgeClient {
     playback_sequence_ = playback_sequence;
     return std::exchange(max_rate_, max_rate) != max_rate;
   }
-  void add_lost_stripes(std::uint32_t stripe_count) { lost_stripe_count_ += stripe_count; }
   // `step_down_sequence` is that of the next updates. During a request surge, a switch is about to
   // replace the track's chunks from `replaced_sequence` on, if that is set.
   void describe_step_down(SequenceNumber step_down_sequence, SequenceNumber replaced_sequence) {
@@ -134,6 +132,10 @@ class EdgeClient {
   // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
                                        bool is_home) const;
+  // True while the edges may have all their players' requests about a large failure to answer.
+  [[nodiscard]] bool is_paced(TimePoint now) const;
+  // The earliest time of an update to `edge` that is neither periodic nor expedited.
+  [[nodiscard]] TimePoint get_paced_time(TimePoint now, const EdgeConnection& edge) const;
   // True if the channel to edges_[index] should be open in case the player needs a second edge.
   [[nodiscard]] bool needs_standby(TimePoint now, std::size_t index) const;
   void close_if_idle(TimePoint now, EdgeConnection& edge);
@@ -170,6 +172,7 @@ class EdgeClient {
   SequenceNumber playback_sequence_;
   SequenceNumber step_down_sequence_;
   SequenceNumber replaced_sequence_;
+  std::uint32_t live_stripe_count_ = 0;  // From fog nodes, at most data_stripe_count.
   std::uint32_t lost_stripe_count_ = 0;  // Since the last update to the home edge.
   // Between these, the player opens a channel to the second edge, and keeps it until the end.
   TimePoint standby_start_time_ = infinite_future;

@@ -211,8 +211,7 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   const Duration max_delay =
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
-  client_.add_lost_stripes(
-      losses_.record_supply(now, timeline_.get_fog().get_supply().live.count()));
+  losses_.record_supply(now, timeline_.get_fog().get_supply().live.count());
   rendition_.is_raise_recent =
       now - raise_time_ < settings_.playout_deadline && !client_.has_surge(now);
   rendition_.is_short = !rendition_.is_starved && must_step_down(now, is_refused);

@@ -12,15 +12,14 @@ namespace fogrelay::player {
 
 class SourceLosses {
  public:
-  // Call in each tick. The loss of an extra stripe does not count. Returns the new losses.
-  std::uint32_t record_supply(TimePoint now, std::size_t live_count) {
+  // Call in each tick. The loss of an extra stripe does not count.
+  void record_supply(TimePoint now, std::size_t live_count) {
     live_count = std::min<std::size_t>(live_count, data_stripe_count);
     if (live_count > 0) supply_time_ = now;
     const std::size_t previous_count = std::exchange(live_count_, live_count);
     const std::size_t loss_count = previous_count - std::min(previous_count, live_count);
     loss_times_.insert(loss_times_.end(), loss_count, now);
     std::erase_if(loss_times_, [&](TimePoint time) { return now - time > loss_lifetime; });
-    return static_cast<std::uint32_t>(loss_count);
   }
   // The stripes of the previous track end, and are no losses.
   void change_track() { live_count_ = 0; }

@@ -226,10 +226,7 @@ void RepairScheduler::plan_request(TimePoint now, SequenceNumber sequence, Pendi
   // A player that lacks a source may be refused, and then needs time to ask elsewhere.
   const bool is_deferrable = !is_catch_up && client_.get_planner().is_complete() &&
                              !limits_.window_size && is_repair_deferrable(chunk, missing_count);
-  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}, chunk.attempt_count > 0},
-                   chunk,
-                   timeout,
-                   is_deferrable});
+  plan_.push_back({{edge_index, is_catch_up, {sequence, mask}}, chunk, timeout, is_deferrable});
   outstanding_count_ += missing_count;
 }
 

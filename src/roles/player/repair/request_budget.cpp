@@ -11,7 +11,8 @@ constexpr double max_backoff_ratio = 0.1;  // Of the playout deadline.
 
 }  // namespace
 
-void RequestBudget::start_tick(TimePoint now, bool may_back_off) {
+void RequestBudget::start_tick(TimePoint now, bool may_back_off, bool is_paced) {
+  is_paced_ = is_paced;
   is_backing_off_ = may_back_off;
   is_batch_open_ = now >= next_batch_time_;
   const Duration interval = get_interval();
@@ -24,6 +25,8 @@ void RequestBudget::start_tick(TimePoint now, bool may_back_off) {
 }
 
 void RequestBudget::record_request(TimePoint now) {
+  if (is_paced_ && is_batch_open_)
+    next_batch_time_ = now + scale_duration(settings_.playout_deadline, max_backoff_ratio);
   const Duration interval = get_interval();
   full_time_ =
       std::min(std::max(full_time_, now) + interval, now + (max_token_count + max_debt) * interval);

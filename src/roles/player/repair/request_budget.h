@@ -24,8 +24,9 @@ class RequestBudget {
   // `settings` must outlive *this.
   explicit RequestBudget(const Settings& settings) : settings_(settings) {}
 
-  // Call at the start of each tick.
-  void start_tick(TimePoint now, bool may_back_off);
+  // Call at the start of each tick. With `is_paced`, each batch is followed by the longest
+  // interval.
+  void start_tick(TimePoint now, bool may_back_off, bool is_paced = false);
   // Call for each datagram.
   void record_request(TimePoint now);
 
@@ -49,6 +50,7 @@ class RequestBudget {
   TimePoint next_batch_time_ = infinite_past;
   bool is_batch_open_ = true;
   bool is_backing_off_ = false;
+  bool is_paced_ = false;
 };
 
 }  // namespace fogrelay::player
