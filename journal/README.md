@@ -197,6 +197,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [simulator](simulator.md): A parallel simulator that stays deterministic.
 - [socket-swarm](socket-swarm.md): Running thousands of nodes on real sockets in real time.
 - [time-dilation](time-dilation.md): A clock that waits for the slowest host, shared chunks, and the plan for 1.2 million viewers.
+- [where-the-time-goes](where-the-time-goes.md): The report's phases, causes, sites and hosts.
+- [large-run-limits](large-run-limits.md): The merge's memory, real packet loss between hosts, and the CPU time of a run of 12 million viewers.
 - [scale-out](scale-out.md): Growing a run from 8 machines to 300.
 - [swarm-speed](swarm-speed.md): Fitting match day on one machine in real time.
 - [national-match-day](national-match-day.md): Why match day falls short at a tenth of the bitrate, and on many sites.

@@ -71,4 +71,4 @@ The command ran at a small scale on loopback hosts, first at e584d995 and otherw
 | Duration and cores held | 22 minutes and 95 core-hours. Twice that if one host has half the speed, and more if 5,000 players per thread miss the cache more than 1,400 did |
 | Memory per host | 11 GB for the homes, and up to 15 GB with an uneven placement and the servers |
 | Between hosts | 25 TB in all, of which 40% crossed hosts with the small pools. At 20% each host sends 120 MB/s, and a slower network sets the pace |
-| Records | 3 GB, and ten times that if the system collapses. The merge needs about 12 GB and a minute |
+| Records | 3 GB, and ten times that if the system collapses. The merge needs about 12 GB and a minute. Both [have since shrunk](large-run-limits.md#the-merge) |
