@@ -1,5 +1,6 @@
 // While the encoder is off, no traffic corrects the figures by which edges admit viewers.
 #include "ladder_cluster.h"
+#include "support/metric_map.h"
 
 namespace fogrelay::player {
 namespace {
@@ -8,6 +9,12 @@ std::ptrdiff_t count_admissions(const std::vector<TestNode*>& players) {
   return std::ranges::count_if(players, [](const TestNode* player) {
     return player->notices.contains(PlayerNotice::admitted);
   });
+}
+
+double count_feeds(const TestNode& edge) {
+  MetricMap metrics;
+  edge.node->collect_metrics(metrics);
+  return metrics.values.at("edge_fog_feeds");
 }
 
 void expect_no_skips(SmallCluster& cluster, const std::vector<TestNode*>& players) {
@@ -36,6 +43,7 @@ TEST(InputBreakTest, FogNodesThatAreReplacedFreeNoBandwidthForJoins) {
   cluster.run_for(15s);
   const std::ptrdiff_t admission_count = count_admissions(players);
   ASSERT_LE(admission_count, 33);
+  const double feed_count = count_feeds(*cluster.get_edges().front());
   cluster.set_stopped_track(SmallCluster::track_id);
   cluster.run_for(2s);
   for (std::size_t index = 0; index < 6; ++index) {
@@ -45,8 +53,12 @@ TEST(InputBreakTest, FogNodesThatAreReplacedFreeNoBandwidthForJoins) {
   }
   cluster.run_for(15s);
   cluster.set_stopped_track({});
-  cluster.run_for(10s);
+  cluster.run_for(6s);  // The players have replaced the failed nodes.
   EXPECT_EQ(count_admissions(players), admission_count);
+  cluster.run_for(4s);
+  // A new node may take its feed from the other edge, which can complete the room for one stream.
+  const bool has_moved_feed = count_feeds(*cluster.get_edges().front()) != feed_count;
+  EXPECT_LE(count_admissions(players), admission_count + (has_moved_feed ? 1 : 0));
   expect_no_skips(cluster, players);
 }
 

@@ -71,7 +71,7 @@ TEST(SlowLineTest, FollowsItsLineDownAndUp) {
 }
 
 // Returns at how many of four line rates a viewer's playback was not continuous.
-int count_shared_line_failures(Duration second_join_time, bool checks_rates = true) {
+int count_shared_line_failures(Duration second_join_time) {
   int failure_count = 0;
   for (const double mbps : {3.2, 4.5, 6.0, 7.5}) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
@@ -88,9 +88,7 @@ int count_shared_line_failures(Duration second_join_time, bool checks_rates = tr
       mean_kbps +=
           (first_player.renditions.back().first + second_player.renditions.back().first) / 20.0;
     }
-    if (checks_rates) {
-      EXPECT_GT(mean_kbps, 500 * mbps);
-    }
+    EXPECT_GT(mean_kbps, 500 * mbps);
     bool has_failed = false;
     for (const TestNode* player : {&first_player, &second_player}) {
       EXPECT_GT(player->played_count, 0);
@@ -103,16 +101,9 @@ int count_shared_line_failures(Duration second_join_time, bool checks_rates = tr
 
 TEST(SlowLineTest, TwoViewersShareOneLine) { EXPECT_EQ(count_shared_line_failures(4300ms), 0); }
 
-// journal/bugs/viewers-skip-on-sufficient-lines.md
-TEST(SlowLineTest, OpenBugTwoViewersShareOneLineAtOtherJoinTimes) {
-  int failure_count = 0;
+TEST(SlowLineTest, TwoViewersShareOneLineAtOtherJoinTimes) {
   for (const Duration join_time : {4550ms, 4800ms, 5050ms})
-    failure_count += count_shared_line_failures(join_time);
-  EXPECT_LE(failure_count, 1);
-  // Which join times fail changes with every change of a role.
-  for (Duration join_time = 5300ms; failure_count == 0 && join_time < 12s; join_time += 250ms)
-    failure_count += count_shared_line_failures(join_time, /*checks_rates=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+    EXPECT_EQ(count_shared_line_failures(join_time), 0) << join_time.count();
 }
 
 TEST(SlowLineTest, SecondViewerOnALineSeldomCausesASkip) {
