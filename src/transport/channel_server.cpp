@@ -103,6 +103,17 @@ void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {
   free_indices_.push_back(peer);
 }
 
+void ChannelServer::set_revoked_viewers(std::set<std::uint64_t> ids) {
+  // A restored account must get a reset on its closed channel. The others are denied again.
+  if (!std::ranges::includes(ids, revoked_viewer_ids_)) {
+    for (auto& [id, denial_body] : retired_ids_) {
+      if (!denial_body.empty() && DenialCause{denial_body[0]} == DenialCause::revoked_account)
+        denial_body.clear();
+    }
+  }
+  revoked_viewer_ids_ = std::move(ids);
+}
+
 void ChannelServer::deny_channel(TimePoint now, PeerIndex peer, DenialCause cause) {
   close_with_denial(now, peer, {cause, channels_[peer].peer.id});
 }

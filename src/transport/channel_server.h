@@ -102,7 +102,7 @@ class ChannelServer {
     const Peer& viewer = channels_[peer].peer;
     record_denial(now, viewer.address, {DenialCause::not_entitled, viewer.id});
   }
-  void set_revoked_viewers(std::set<std::uint64_t> ids) { revoked_viewer_ids_ = std::move(ids); }
+  void set_revoked_viewers(std::set<std::uint64_t> ids);
   // Call about every second. It also closes the channels of revoked viewers and retired tokens.
   void close_idle_channels(TimePoint now);
   // Gives clients time to be heard, because the server's own pause does not make them idle.
