@@ -71,6 +71,13 @@ class AccessChecker {
 
   // The player may have received the reason at any time since it last played.
   [[nodiscard]] Period get_final_period(const SessionRecord& session) const {
+    // A denial that is withdrawn does not end the match of a player that waits to rejoin.
+    if (!session.admission_time && session.previous_end_cause == SessionEnd::denial &&
+        session.end_cause == SessionEnd::match_end) {
+      const SessionRecord* first = &session;  // Sessions are ordered by node and join time.
+      while (!first->admission_time && first->previous_end_cause == SessionEnd::denial) --first;
+      return {get_final_period(*first).start, session.end_time};
+    }
     RunTime start = session.join_time;
     for (const Segment& segment : session.segments) {
       if (segment.played_ranges.empty()) continue;
