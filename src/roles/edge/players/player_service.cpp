@@ -552,8 +552,8 @@ void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   const EdgeSession& session = sessions_.get_session(peer);
   // has_access would authorize the session of an ended match for the next one.
   const std::optional<MatchId> match = matches_.find_match(*session.track);
-  if ((session.match && match && !session.match->covers_match(*match)) || !has_access(now, peer))
-    return;
+  if (match && (is_break(*match) || !session.match.value_or(*match).covers_match(*match))) return;
+  if (!has_access(now, peer)) return;
   EdgeStatus status = sessions_.make_status(now, peer);
   // A repeated first join confirms the admission, although no status may have reached the player.
   if (!session.is_confirmed() || session.is_first_join)
