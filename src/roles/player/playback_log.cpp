@@ -99,10 +99,7 @@ void PlaybackLog::expire_hold(TimePoint now, const StreamInfo& stream) {
 
 void PlaybackLog::release_held_skips(const StreamInfo& stream) {
   if (!has_open_range() || stream.get_track_id() != track_id_ || !position_.is_set()) return;
-  // Within an epoch, a player gets each key of its match in advance.
-  const SequenceNumber verified = stream.get_verified_sequence();
-  const SequenceNumber known = stream.get_match_sequence();
-  if (verified > known && verified.get_epoch() == known.get_epoch()) return;
+  if (stream.has_keyless_chunk()) return;
   bound_ = {track_id_, match_.value_or(MatchId{}), {position_.value - 1}};
   log_missed_chunks();
 }

@@ -50,6 +50,8 @@ void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
   const bool has_key = std::ranges::count(keys_, header.key_id, &ContentKey::id) > 0;
   if (!missing_key_id_ && !has_key) missing_key_id_ = header.key_id;
   if (has_key) add_match_sequence(header.sequence);
+  if (header.sequence.get_epoch() == get_match_sequence().get_epoch())
+    keyless_sequence_ = std::max(keyless_sequence_, header.sequence);
   if (header.sequence > verified_sequence_) {
     verified_sequence_ = header.sequence;
     verified_key_id_ = header.key_id;
@@ -77,9 +79,11 @@ void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Dura
   // An edge that has lost the origin does not know whether the stream goes on elsewhere.
   is_edge_behind_ = status.is_unavailable && status.retry_after > 0us;
   if (is_edge_behind_) {
+    behind_time_ = now;
     if (status.latest_sequence < get_confirmed_sequence()) return;
   } else {
     status_bound_ = next_chunk_bound;
+    origin_contact_time_ = std::max(origin_contact_time_, now - status.origin_silence);
   }
   if (status.latest_sequence.is_set()) {
     deadlines_.add_tentative_bound(status.latest_sequence.get_next(), next_chunk_bound);

@@ -1,6 +1,9 @@
 // What a player learns about one track from edges: its clock, its pace and its keys.
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "base/settings.h"
 #include "roles/player/chunks/deadline_estimator.h"
 #include "wire/coding/chunk.h"
@@ -41,6 +44,11 @@ class StreamInfo {
   }
   // True if the last status came from an edge that may lack chunks which the origin has.
   [[nodiscard]] bool is_edge_behind() const { return is_edge_behind_; }
+  // True if such a status has followed the last contact of any other edge with the origin, and that
+  // contact precedes `time`. Unlike is_edge_behind, it does not alternate with two edges' replies.
+  [[nodiscard]] bool has_lost_origin(TimePoint time) const {
+    return origin_contact_time_ < time && origin_contact_time_ <= behind_time_;
+  }
   // The last status named every chunk that reached the origin before this time.
   [[nodiscard]] TimePoint get_status_bound() const { return status_bound_; }
   // The same, except for chunks that an outage of the origin has kept from the edge.
@@ -71,6 +79,15 @@ class StreamInfo {
   // stripe may be of a later match.
   [[nodiscard]] SequenceNumber get_match_sequence() const {
     return std::max(latest_sequence_, match_sequence_);
+  }
+  // True if a verified chunk follows get_match_sequence in its epoch. It may follow the match,
+  // because a player gets each key of an epoch and a match in advance.
+  [[nodiscard]] bool has_keyless_chunk() const {
+    const SequenceNumber known = get_match_sequence();
+    return std::ranges::any_of(
+        std::array{verified_sequence_, keyless_sequence_}, [&](SequenceNumber sequence) {
+          return sequence > known && sequence.get_epoch() == known.get_epoch();
+        });
   }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
   void add_expired_sequence(SequenceNumber sequence) {
@@ -104,6 +121,8 @@ class StreamInfo {
   TimePoint status_bound_ = infinite_past;
   TimePoint announcement_bound_ = infinite_past;
   bool is_edge_behind_ = false;
+  std::optional<TimePoint> behind_time_;  // Of the last status that set is_edge_behind_.
+  TimePoint origin_contact_time_ = infinite_past;
   Clock clock_;
   Duration chunk_interval_ = 100ms;
   Bitrate recent_wire_rate_;
@@ -113,6 +132,7 @@ class StreamInfo {
   SequenceNumber edge_sequence_;  // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
   SequenceNumber match_sequence_;
+  SequenceNumber keyless_sequence_;  // The highest verified chunk in the epoch of match_sequence_.
   std::vector<ContentKey> keys_;
   std::uint32_t newest_key_id_ = 0;
   std::optional<std::uint32_t> missing_key_id_;

@@ -77,7 +77,8 @@ bool Subscription::lacks_stream(TimePoint now) const {
   // The chunks of a single fog node play without advancing the progress time.
   const TimePoint chunk_time =
       std::max(assembler_.get_progress_time(), assembler_.get_played_origin_time());
-  return stream_.is_edge_behind() && now - chunk_time > settings_.playout_deadline / 2;
+  const TimePoint cutoff_time = now - settings_.playout_deadline / 2;
+  return chunk_time < cutoff_time && stream_.has_lost_origin(cutoff_time);
 }
 
 bool Subscription::is_position_stale(TimePoint now) const {

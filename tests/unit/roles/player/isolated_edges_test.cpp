@@ -1,10 +1,29 @@
-// `end-match` while the edges reach neither the origin nor the players.
+// Edges that are unavailable while the input stalls, or isolated during `end-match`.
 #include <gtest/gtest.h>
 
 #include "small_cluster.h"
 
 namespace fogrelay::player {
 namespace {
+
+TEST(StalledInputTest, DrainingEdgeCausesNoFloodOfUpdates) {
+  SmallCluster cluster{{}, 80, 24, 2};
+  TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  int update_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    update_count += std::holds_alternative<PlayerUpdate>(message) ? 1 : 0;
+  };
+  cluster.stop_input();
+  for (const std::size_t index : {0, 1}) {
+    auto& edge = dynamic_cast<edge::Edge&>(*cluster.get_edges()[index]->node);
+    edge.set_draining(true);
+    cluster.run_for(5s);
+    edge.set_draining(false);
+  }
+  EXPECT_LT(update_count, 100);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::gap));
+}
 
 // The parameters are the number of fog nodes, the time from the start of the outage to `end-match`,
 // and the time by which the edges reach the player later than the origin.

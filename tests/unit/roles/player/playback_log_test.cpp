@@ -125,6 +125,15 @@ TEST_F(PlaybackLogTest, KeyIdOfAVerifiedChunkShowsItsMatch) {
   EXPECT_THAT(events, ElementsAre("play 1:4", "skip 1:5", "gap 1:6"));
 }
 
+TEST_F(PlaybackLogTest, HoldsTheSkipOfAChunkWithoutAKeyAfterALaterEpochHasBegun) {
+  play_sequence(1, 4);
+  stream.add_verified_chunk({.sequence = make_sequence(1, 5), .key_id = 2});
+  stream.add_verified_chunk({.sequence = make_sequence(2, 0), .key_id = 2});
+  log.skip_chunk(stream, make_sequence(1, 5), {});
+  log.release_held_skips(stream);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
+}
+
 TEST_F(PlaybackLogTest, ResolvesTheRangeOfATrackThatItHasLeft) {
   play_sequence(1, 4);
   log.pass_range(stream, make_sequence(1, 5), make_sequence(2, 0));
