@@ -306,7 +306,8 @@ model testers and a code review made at that commit.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
 - [fog-handshakes-congest-narrow-lines](bugs/fog-handshakes-congest-narrow-lines.md): A browser's handshakes with 20 fog nodes congested a narrow line, so it skipped and was lowered.
 - [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
-- [fog-only-player-lacks-key-of-new-epoch](bugs/fog-only-player-lacks-key-of-new-epoch.md): A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver. *Open.*
+- [fog-only-player-lacks-key-of-new-epoch](bugs/fog-only-player-lacks-key-of-new-epoch.md): A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver.
+- [updates-flood-in-a-stall](bugs/updates-flood-in-a-stall.md): While the input stalled and an edge drained, a player sent over 1,000 updates a second.
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
 - [fog-stripes-hide-edge-mtu-black-holes](bugs/fog-stripes-hide-edge-mtu-black-holes.md): A player with some fog stripes skipped every chunk if two of its edges lost their large UDP packets.

@@ -50,13 +50,22 @@ There were 15. The saved schedules and 34 seeds that failed at `70b4fb0` added t
 | A wait for an expired chunk | 446 | After a pause, the player waited 2 s for the header of an epoch's first chunk, which had expired | No wait for an expired chunk |
 | A held skip | 10097, 10371, 1295 | **We had blamed the chunk's unknown age, wrongly.** The skip was on time, but the log held it for 300 ms, since no status had put the chunk into the match | A direct stripe proves the match, unlike a repair: an edge pushes no chunk of a break, and ends its grants at a new match |
 
-Four errors were the simulator's:
+About 350 severe schedules from 100,043,000 then showed three more causes, and a [flood of updates](bugs/updates-flood-in-a-stall.md):
+
+| Cause | Seed | Trace | Fix |
+|---|---|---|---|
+| An admission in the break | 100043313 | The first announcement was lost. Its repetition came in the break, and had no key | An edge announces nothing in a break |
+| A hidden sign of the break | 100043323 | A paused player verified chunks of the break without a key, and then one of a later epoch. The log looked only at the newest, and released three held skips | It remembers the newest in the match's epoch too |
+| A stale denial | 100043511 | An account was revoked for 1 s during its player's outage. An edge repeated the denial on the closed channel 10 s later, which stopped the player | A restoration turns those denials into resets |
+
+Five errors were the simulator's:
 
 | Seeds | Error | Change |
 |---|---|---|
 | 186 | No server received `end-match`, but the harness gave `start-match` the next serial, which ends the match | The checker counts that as an end |
 | 557 | An origin that was cut off from everything sealed chunks with the old key. With no reachable origin, "every origin has the control" was vacuously true | Those uses of a key do not count |
 | 5, 137, 557 | `direct_stripe_revoked` excused an ended match's stripes only until `start-match`. After a break of 0.2 s, sessions outlast that | It excuses a session that was admitted before the end of that break |
+| 100041331, 100043415 | A returning player is denied, is restored, and then learns that its match had ended. The checker looked for a cause only after the denial | It looks from the last play on |
 | 15003146 | After a pause of over 20 s, the browser's driver closes its connections and discards their input. The harness recorded the first stripe before that | It tells the driver of the pause first |
 
 ### The timeout of `ended`
@@ -80,8 +89,8 @@ Repeating the old totals in the next session, with the old lease as proof, would
 
 | Schedule | Trace |
 |---|---|
-| 100041021 | The edges lack the origin for over 7 s after `end-match`, and the viewer exits after `ended`. Its log has a `gap` from the first missed chunk, which is all that it knows |
+| 100041021, 100043033 | The edges lack the origin for over 7 s after `end-match`. After `ended`, the viewer exits, or its expired token is denied. Its log has a `gap` from the first missed chunk, which is all that it knows |
 | 15005557, 15002351 | With 30% loss, no edge names the chunks before the session ends. The log has a `gap`, but the checker finds that losses do not explain every unanswered request |
 | 15008741 | As 15003146, but the discarded stripes are from fog nodes, which the harness still records as received |
-| 15003853 | Over TCP with 30% loss, chunks from index 64 on are skipped although they arrived. We suspect that their short headers preceded the status that names their epoch |
-| 100041331 | A paused player is denied, is restored, and then learns that its match had ended. The checker starts a new session at the denial, and finds no cause for `ended` |
+| 15003853 | Over TCP with 30% loss, chunks from index 64 on were skipped although they arrived. We suspect that their short headers preceded the status that names their epoch. Later changes hide it |
+| 100043330, 100043581 | A lone origin is cut off from everything across `end-match`, and goes on sealing. The index then puts those chunks into the match, and players log them, some before their deadlines. A record that names the last chunk before the operator's command would fix it, and changes the protocol |
