@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "wire/aead.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::inline wire::noise {
@@ -39,8 +40,8 @@ std::array<Key256, OutputCount> compute_hkdf(const Key256& chaining_key, ByteVie
   return outputs;
 }
 
-std::array<std::uint8_t, 12> make_nonce(std::uint64_t counter) {
-  std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce{};
+AeadNonce make_nonce(std::uint64_t counter) {
+  AeadNonce nonce{};
   std::ranges::reverse_copy(to_big_endian(counter), &nonce[4]);
   return nonce;
 }
@@ -168,17 +169,12 @@ std::optional<TransportKeys> read_response(const Transcript& transcript,
 
 void encrypt_message(const Key256& key, std::uint64_t counter, ByteView associated_data,
                      ByteView plaintext, std::uint8_t* ciphertext) {
-  crypto_aead_chacha20poly1305_ietf_encrypt(ciphertext, nullptr, plaintext.data(), plaintext.size(),
-                                            associated_data.data(), associated_data.size(), nullptr,
-                                            make_nonce(counter).data(), key.data());
+  get_aead().seal_message(key, make_nonce(counter), associated_data, plaintext, ciphertext);
 }
 
 bool decrypt_message(const Key256& key, std::uint64_t counter, ByteView associated_data,
                      ByteView ciphertext, std::uint8_t* plaintext) {
-  return crypto_aead_chacha20poly1305_ietf_decrypt(plaintext, nullptr, nullptr, ciphertext.data(),
-                                                   ciphertext.size(), associated_data.data(),
-                                                   associated_data.size(),
-                                                   make_nonce(counter).data(), key.data()) == 0;
+  return get_aead().open_message(key, make_nonce(counter), associated_data, ciphertext, plaintext);
 }
 
 }  // namespace fogrelay::inline wire::noise

@@ -5,6 +5,7 @@
 #include "apps/fog_service/fog_command.h"
 #include "apps/server/mixed_ingest.h"
 #include "apps/server/server_host.h"
+#include "drivers/webrtc/simd/simd_aead.h"
 
 namespace fogrelay::cli {
 namespace {
@@ -44,6 +45,7 @@ void add_edge_command(CLI::App& app, int& /*exit_code*/) {
   flags->add_number_flag("site_id", "Id of this edge's site");
   flags->add_number_flag("egress_mbps", "Egress cap in Mbit/s");
   command->callback([flags, check = config::add_check_flag(*command)] {
+    set_aead(webrtc::select_fastest_aead());
     const server::EdgeFile file =
         server::read_edge_config(flags->read_config(), flags->get_setting_assignments());
     if (!*check) server::run_edge(file);
@@ -55,6 +57,7 @@ void add_scheduler_command(CLI::App& app, int& /*exit_code*/) {
   const auto flags = add_server_flags(*command);
   flags->add_number_flag("site_id", "Id of this scheduler's site");
   command->callback([flags, check = config::add_check_flag(*command)] {
+    set_aead(webrtc::select_fastest_aead());
     const server::SchedulerFile file =
         server::read_scheduler_config(flags->read_config(), flags->get_setting_assignments());
     if (!*check) server::run_scheduler(file);

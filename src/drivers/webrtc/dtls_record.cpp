@@ -1,15 +1,15 @@
 #include "drivers/webrtc/dtls_record.h"
 
 #include <nettle/memxor.h>
-#include <sodium.h>
 
 #include "base/byte_writer.h"
+#include "wire/aead.h"
 
 namespace fogrelay::webrtc {
 namespace {
 
 constexpr std::size_t header_size = 13;
-constexpr std::size_t tag_size = crypto_aead_chacha20poly1305_ietf_ABYTES;
+constexpr std::size_t tag_size = aead_tag_size;
 
 auto make_nonce(const RecordKey& key, const DtlsRecord& record) {
   auto nonce = key.initialization_vector;
@@ -55,9 +55,8 @@ ByteView RecordCipher::write_record(RecordType type, ByteView plaintext, Mutable
   write_big_endian(&buffer[3], record.number);
   write_big_endian(&buffer[11], static_cast<std::uint16_t>(plaintext.size() + tag_size));
   const auto associated_data = make_associated_data(record, plaintext.size());
-  crypto_aead_chacha20poly1305_ietf_encrypt(
-      &buffer[header_size], nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
-      associated_data.size(), nullptr, make_nonce(send_key_, record).data(), send_key_.key.data());
+  get_aead().seal_message(send_key_.key, make_nonce(send_key_, record), associated_data, plaintext,
+                          &buffer[header_size]);
   return buffer.first(header_size + plaintext.size() + tag_size);
 }
 
@@ -71,10 +70,8 @@ std::optional<Bytes> RecordCipher::open_record(const DtlsRecord& record) {
   if (record.body.size() <= tag_size) return std::nullopt;
   Bytes plaintext(record.body.size() - tag_size);
   const auto associated_data = make_associated_data(record, plaintext.size());
-  if (crypto_aead_chacha20poly1305_ietf_decrypt(
-          plaintext.data(), nullptr, nullptr, record.body.data(), record.body.size(),
-          associated_data.data(), associated_data.size(), make_nonce(receive_key_, record).data(),
-          receive_key_.key.data()) != 0 ||
+  if (!get_aead().open_message(receive_key_.key, make_nonce(receive_key_, record), associated_data,
+                               record.body, plaintext.data()) ||
       !replay_window_.accept_counter(record.number)) {
     return std::nullopt;
   }
