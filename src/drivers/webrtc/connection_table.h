@@ -2,7 +2,7 @@
 // does not serve have a limit of their own, and cannot displace the others.
 #pragma once
 
-#include <boost/unordered/unordered_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
 
@@ -22,6 +22,10 @@ struct BrowserConnection {
   SctpReceiver sctp;
   TokenBucket reply_limit{100, 100};  // Further packets of the driver count as unauthenticated.
   std::optional<std::list<Address>::iterator> unserved_position;
+  // What `stream` has been told. Its memory is mostly in the cache of another thread's core.
+  std::uint16_t stream_id = 0;
+  Transport transport = Transport::webrtc;
+  bool has_set_acknowledgement = false;  // For all data that `sctp` has yet to acknowledge.
 
   [[nodiscard]] bool is_served() const { return !unserved_position; }
 };
@@ -41,6 +45,7 @@ class ConnectionTable {
                       std::unique_ptr<RtpSender> sender);
   void remove_connection(Address peer);
   [[nodiscard]] BrowserConnection* find_connection(const Address& peer);
+  void prefetch_connections(std::span<const Address> peers) const;  // And their streams.
   // Applies RtpStream::mark_served. Returns connection.is_served().
   bool update_service(TimePoint now, BrowserConnection& connection);
   // Applies idle_timeout to the peers' packets, and to the node's service.
@@ -51,7 +56,8 @@ class ConnectionTable {
   std::size_t max_count_;
   std::size_t max_unserved_count_;
   StreamTable& streams_;
-  boost::unordered_map<Address, BrowserConnection, std::hash<Address>> connections_;
+  boost::unordered_flat_map<Address, std::unique_ptr<BrowserConnection>, std::hash<Address>>
+      connections_;
   std::list<Address> unserved_peers_;  // The oldest first.
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "wire/channel_packet.h"
 
 namespace fogrelay::webrtc {
@@ -51,6 +52,7 @@ class RecordCipher {
   void seal_record(RecordType type, ByteView plaintext, Bytes& datagram);
   // Returns nullopt if `record` is forged or replayed.
   [[nodiscard]] std::optional<Bytes> open_record(const DtlsRecord& record);
+  void prefetch_number() const { prefetch_line(next_number_.get()); }
 
  private:
   RecordKey send_key_;

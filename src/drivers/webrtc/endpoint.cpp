@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/byte_writer.h"
+#include "base/peer_prefetcher.h"
 #include "drivers/webrtc/connection_table.h"
 #include "drivers/webrtc/setup_retries.h"
 #include "drivers/webrtc/stun.h"
@@ -59,32 +60,60 @@ bool is_for_accepted_peer(ByteView datagram) {
 }
 
 // The Network of one BackgroundTask.
-class BackgroundNetwork final : public Network {
+class BackgroundNetwork final : public Network, public PeerPrefetcher {
  public:
   BackgroundNetwork(const StreamTable& streams, Network& network)
       : streams_(streams), network_(network) {}
 
   [[nodiscard]] std::ptrdiff_t get_saved_size() const { return saved_size_; }
 
+  void prefetch_peers(std::span<const Address> peers) override {
+    expected_peers_.assign(peers.begin(), peers.end());
+    expected_streams_ = streams_.find_streams(peers);
+    expected_index_ = 0;
+  }
+
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (!destination.is_browser()) return network_.send(destination, header, payload);
-    if (std::exchange(destination_, destination) != destination) {
-      stream_ = streams_.find_value({destination.ip, destination.port}).value_or(nullptr);
+    if (destination != destination_) {
+      finish_destination();
+      destination_ = destination;
+      stream_ = destination.is_browser() ? take_stream(destination) : nullptr;
     }
+    if (!destination.is_browser()) return network_.send(destination, header, payload);
     if (!stream_) return;
     if (has_packet_type(header, PacketType::sealed_reply)) stream_->mark_served();
     saved_size_ += stream_->send_datagram(network_, destination, header, payload);
   }
 
+  // Call it after the last datagram.
+  void finish_destination() {
+    const auto acknowledgement = stream_ ? stream_->take_acknowledgement() : std::nullopt;
+    if (!acknowledgement) return;
+    const Address peer{destination_.ip, destination_.port};
+    network_.send(peer, *acknowledgement, {});
+    saved_size_ -= static_cast<std::ptrdiff_t>(acknowledgement->size() + peer.get_wire_overhead());
+  }
+
  private:
+  [[nodiscard]] StreamTable::Stream take_stream(const Address& destination) {
+    while (expected_index_ < expected_peers_.size()) {
+      const std::size_t index = expected_index_++;
+      if (expected_peers_[index] == destination) return std::move(expected_streams_[index]);
+    }
+    return streams_.find_stream(destination);
+  }
+
   const StreamTable& streams_;
   Network& network_;
+  std::vector<Address> expected_peers_;
+  std::vector<StreamTable::Stream> expected_streams_;
+  std::size_t expected_index_ = 0;
   Address destination_;  // Of stream_.
   std::shared_ptr<RtpStream> stream_;
   std::ptrdiff_t saved_size_ = 0;
 };
 
-class Endpoint final : public NodeProxy, AcceptorListener {
+class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener {
  public:
   Endpoint(const EndpointOptions& options, Network& network)
       : NodeProxy(network),
@@ -97,6 +126,10 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         group_(options.group ? options.group : std::make_shared<EndpointGroup>()),
         connections_(options.max_connection_count, options.max_unserved_count, group_->streams),
         acknowledgement_delay_(options.acknowledgement_delay) {}
+
+  void prefetch_peers(std::span<const Address> peers) override {
+    connections_.prefetch_connections(peers);
+  }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     now_ = now;
@@ -122,11 +155,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     NodeProxy::handle_timeout(now);
     if (now >= acceptor_.get_next_timeout()) acceptor_.handle_timeout(now);
     while (const auto peer = setup_retries_.take_expired_peer(now)) repeat_setup(*peer);
-    for (; now >= get_acknowledgement_time(); acknowledgement_timers_.pop_front()) {
-      const Address& peer = acknowledgement_timers_.front().second;
-      if (BrowserConnection* connection = connections_.find_connection(peer))
-        send_sctp_packets(peer, *connection, connection->sctp.take_acknowledgement());
-    }
+    if (now >= get_acknowledgement_time()) send_due_acknowledgements();
     // Every role has a timeout in each second, so the sweep needs no wake-up of its own.
     if (now < sweep_time_) return;
     sweep_time_ = now + sweep_interval;
@@ -155,8 +184,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
     if (!destination.is_browser()) return network_.send(destination, header, payload);
-    const auto stream =
-        group_->streams.find_value({destination.ip, destination.port}).value_or(nullptr);
+    const auto stream = group_->streams.find_stream(destination);
     if (!stream) return;
     if (is_for_accepted_peer(header)) stream->mark_served();
     count_saving(stream->send_datagram(network_, destination, header, payload));
@@ -174,6 +202,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         wire_size, [group = group_, task = std::move(task)](Network& network) {
           BackgroundNetwork background_network{group->streams, network};
           task(background_network);
+          background_network.finish_destination();
           group->excess_size += std::max<std::ptrdiff_t>(0, -background_network.get_saved_size());
         });
   }
@@ -182,6 +211,36 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   [[nodiscard]] TimePoint get_acknowledgement_time() const {
     return acknowledgement_timers_.empty() ? infinite_future
                                            : acknowledgement_timers_.front().first;
+  }
+
+  void send_due_acknowledgements() {
+    std::vector<Address> peers;
+    for (; now_ >= get_acknowledgement_time(); acknowledgement_timers_.pop_front())
+      peers.push_back(acknowledgement_timers_.front().second);
+    prefetch_peers(peers);
+    for (const Address& peer : peers) {
+      BrowserConnection* connection = connections_.find_connection(peer);
+      if (connection == nullptr) continue;
+      const std::vector<Bytes> packets = connection->sctp.take_acknowledgement();
+      const bool was_sent = std::exchange(connection->has_set_acknowledgement, false) &&
+                            !connection->stream->take_acknowledgement();
+      if (!was_sent) send_sctp_packets(peer, *connection, packets);
+    }
+  }
+
+  // The records of a data channel would move the browser's replay window past one that waits.
+  static void update_acknowledgement(BrowserConnection& connection) {
+    const Bytes packet = connection.transport == Transport::webrtc
+                             ? connection.sctp.write_acknowledgement()
+                             : Bytes{};
+    const bool had_set = std::exchange(connection.has_set_acknowledgement, !packet.empty());
+    if (!packet.empty()) {
+      RtpStream::Acknowledgement record{};
+      connection.cipher.write_record(RecordType::application_data, packet, record);
+      connection.stream->set_acknowledgement(record);
+    } else if (had_set) {
+      std::ignore = connection.stream->take_acknowledgement();
+    }
   }
 
   // A race can exceed max_header_saving_credit slightly, but only by bytes that were saved.
@@ -304,15 +363,13 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     } else if (!was_established) {
       setup_retries_.stop_timer(source);
     }
-    // Browsers differ in the payload type of Opus, so each names it as its data channel's id.
-    connection.stream->set_payload_type(connection.sctp.get_stream_id());
-    if (connection.sctp.get_stream_id() == data_channel_stream_id) {
-      connection.stream->select_data_channel(connection.cipher, connection.sctp.get_header());
+    apply_stream_id(connection);
+    update_acknowledgement(connection);
+    if (connection.transport == Transport::data_channel) {
+      if (const std::optional<Bytes> reply = connection.stream->handle_sctp_packet(*plaintext))
+        send_sctp_packets(source, connection, {*reply});
     }
-    if (const std::optional<Bytes> reply = connection.stream->handle_sctp_packet(*plaintext)) {
-      send_sctp_packets(source, connection, {*reply});
-    }
-    const Address browser{source.ip, source.port, connection.stream->get_transport()};
+    const Address browser{source.ip, source.port, connection.transport};
     for (const Bytes& message : result.messages) {
       if (has_packet_type(message, PacketType::introduction_request)) continue;
       if (!std::ranges::equal(message, echo_request)) {
@@ -325,6 +382,17 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     send_sctp_packets(source, connection, result.replies);
   }
 
+  // Browsers differ in the payload type of Opus, so each names it as its data channel's id.
+  static void apply_stream_id(BrowserConnection& connection) {
+    const std::uint16_t stream_id = connection.sctp.get_stream_id();
+    if (std::exchange(connection.stream_id, stream_id) == stream_id) return;
+    connection.stream->set_payload_type(stream_id);
+    if (stream_id == data_channel_stream_id &&
+        std::exchange(connection.transport, Transport::data_channel) != Transport::data_channel) {
+      connection.stream->select_data_channel(connection.cipher, connection.sctp.get_header());
+    }
+  }
+
   void send_own_datagram(const Address& peer, BrowserConnection* connection, ByteView datagram) {
     if (!datagram.empty() && reserve_own_upload(peer, connection, datagram.size())) {
       own_network_.send(peer, datagram, {});
@@ -335,7 +403,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   [[nodiscard]] bool reserve_own_upload(const Address& peer, BrowserConnection* connection,
                                         std::size_t datagram_size) {
     const std::size_t wire_size = datagram_size + peer.get_wire_overhead();
-    if (connection == nullptr || !connections_.update_service(now_, *connection) ||
+    if (connection == nullptr ||
+        !(connection->is_served() || connections_.update_service(now_, *connection)) ||
         !connection->reply_limit.try_consume_tokens(now_, 1)) {
       return NodeProxy::reserve_upload(now_, wire_size, TrafficClass::unauthenticated);
     }

@@ -3,13 +3,9 @@
 
 #include <atomic>
 
-#include "base/concurrent_map.h"
-#include "drivers/webrtc/rtp_stream.h"
+#include "drivers/webrtc/stream_table.h"
 
 namespace fogrelay::webrtc {
-
-// By the browser's UDP address.
-using StreamTable = ConcurrentMap<Address, std::shared_ptr<RtpStream>>;
 
 struct EndpointGroup {
   StreamTable streams;

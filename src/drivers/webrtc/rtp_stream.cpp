@@ -1,20 +1,29 @@
 #include "drivers/webrtc/rtp_stream.h"
 
-#include "policy/browser_cost.h"
-
 namespace fogrelay::webrtc {
 
 void RtpStream::select_data_channel(const RecordCipher& cipher, std::uint64_t sctp_header) {
-  if (transport_.exchange(Transport::data_channel) == Transport::data_channel) return;
   const std::lock_guard lock{mutex_};
   channel_ = std::make_unique<DataChannelSender>(cipher, sctp_header);
   sender_.reset();
 }
 
 std::optional<Bytes> RtpStream::handle_sctp_packet(ByteView packet) {
-  if (transport_ != Transport::data_channel) return std::nullopt;
   const std::lock_guard lock{mutex_};
   return channel_->handle_packet(packet);
+}
+
+void RtpStream::set_acknowledgement(const Acknowledgement& acknowledgement) {
+  const std::lock_guard lock{mutex_};
+  acknowledgement_ = acknowledgement;
+  has_acknowledgement_.store(true, std::memory_order_relaxed);
+}
+
+std::optional<RtpStream::Acknowledgement> RtpStream::take_acknowledgement() {
+  if (!has_acknowledgement_.load(std::memory_order_relaxed)) return std::nullopt;
+  const std::lock_guard lock{mutex_};
+  if (!has_acknowledgement_.exchange(false, std::memory_order_relaxed)) return std::nullopt;
+  return acknowledgement_;
 }
 
 std::ptrdiff_t RtpStream::send_datagram(Network& network, const Address& destination,

@@ -103,12 +103,19 @@ SctpResult SctpReceiver::handle_packet(ByteView packet, bool may_delay) {
   return result;
 }
 
-std::vector<Bytes> SctpReceiver::take_acknowledgement() {
-  if (std::exchange(unacknowledged_size_, 0) == 0) return {};
+Bytes SctpReceiver::write_acknowledgement() const {
+  if (unacknowledged_size_ == 0) return {};
   std::array<std::uint8_t, 12> value{};
   write_big_endian(value.data(), acknowledged_number_);
   write_big_endian(&value[4], receive_window_size);
-  return {write_packet(sack_type, value)};
+  return write_packet(sack_type, value);
+}
+
+std::vector<Bytes> SctpReceiver::take_acknowledgement() {
+  std::vector<Bytes> packets;
+  if (unacknowledged_size_ > 0) packets.push_back(write_acknowledgement());
+  unacknowledged_size_ = 0;
+  return packets;
 }
 
 std::vector<Bytes> SctpReceiver::write_setup_packets() const {
@@ -145,6 +152,7 @@ void SctpReceiver::acknowledge_through(std::uint32_t sequence_number) {
 
 Bytes SctpReceiver::write_packet(std::uint8_t type, ByteView value) const {
   Bytes reply;
+  reply.reserve(pad_to_word(packet_header_size + chunk_header_size + value.size()));
   append_integer<std::uint32_t>(reply, ports_);
   append_integer<std::uint32_t>(reply, peer_tag_);
   append_integer<std::uint32_t>(reply, 0);

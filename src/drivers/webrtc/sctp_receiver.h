@@ -23,6 +23,8 @@ class SctpReceiver {
   // With `may_delay`, data is not acknowledged at once, unless it nears the sender's smallest
   // window.
   [[nodiscard]] SctpResult handle_packet(ByteView packet, bool may_delay = false);
+  // The packet that take_acknowledgement would return, or no bytes.
+  [[nodiscard]] Bytes write_acknowledgement() const;
   // Returns one packet, or none if all data has been acknowledged.
   [[nodiscard]] std::vector<Bytes> take_acknowledgement();
   // The packets to repeat until is_established(): the answer to the browser's INIT, or else an own

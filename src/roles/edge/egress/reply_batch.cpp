@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/byte_writer.h"
+#include "base/peer_prefetcher.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -31,6 +32,7 @@ void ReplyBatch::flush_replies() {
 }
 
 void ReplyBatch::Task::operator()(Network& network) const {
+  prefetch_destinations(network, replies, &Reply::destination);
   ByteView remainder = messages;
   for (const Reply& reply : replies) {
     network.send(reply.destination,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/peer_prefetcher.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::edge {
@@ -54,6 +55,7 @@ void StripeBatch::flush_stripes() {
 }
 
 void StripeBatch::Task::operator()(Network& network) const {
+  prefetch_destinations(network, destinations, &Destination::address);
   for (const Transfer& transfer : transfers) {
     const Chunk& chunk = chunks[transfer.chunk_index];
     const Destination& destination = destinations[transfer.destination_index];

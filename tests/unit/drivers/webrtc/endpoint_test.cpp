@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/peer_prefetcher.h"
 #include "drivers/webrtc/connection_table.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
 #include "drivers/webrtc/setup_retries.h"
@@ -190,6 +191,74 @@ TEST_F(EndpointTest, DelaysAcknowledgementsExceptForTheFirstAndForMuchData) {
   now = send_time + 200ms;
   EXPECT_EQ(count_acknowledgements(0, 0), 1);
   EXPECT_EQ(count_acknowledgements(1, 700), 1);
+}
+
+TEST_F(EndpointTest, SendsADelayedAcknowledgementOnceAfterTheNextDatagramsAndChargesIt) {
+  start_endpoint({.execute_task = run_inline, .acknowledgement_delay = 200ms});
+  Browser& browser = connect_browser();
+  const auto send_request = [&] {
+    browser.client.send_datagram(Bytes(40, 0x50));
+    deliver_uplink(browser);
+  };
+  const auto send_replies = [&] {
+    endpoint->send_in_background(0, [&](Network& task_network) {
+      for (int count = 0; count < 2; ++count)
+        task_network.send(browser.role_address, sealed_reply, {});
+    });
+  };
+  const auto take_sizes = [&](Duration duration) {
+    endpoint->handle_timeout(now += duration);
+    std::vector<std::size_t> sizes;
+    for (const SentDatagram& datagram : network.take_datagrams())
+      sizes.push_back(datagram.bytes.size());
+    return sizes;
+  };
+  const std::size_t reply_size = sealed_reply.size() + srtp_overhead;
+  const std::size_t acknowledgement_size = sizeof(RtpStream::Acknowledgement);
+  send_request();
+  EXPECT_THAT(take_sizes(0ms), ElementsAre(acknowledgement_size));
+
+  send_request();
+  send_replies();
+  send_replies();
+  EXPECT_THAT(take_sizes(200ms),
+              ElementsAre(reply_size, reply_size, acknowledgement_size, reply_size, reply_size));
+  EXPECT_EQ(role.reserved_sizes[TrafficClass::stream], sctp_acknowledgement_size);
+
+  // The timer covers a request after the last reply.
+  send_request();
+  send_replies();
+  send_request();
+  EXPECT_THAT(take_sizes(0ms), ElementsAre(reply_size, reply_size, acknowledgement_size));
+  EXPECT_THAT(take_sizes(200ms), ElementsAre(acknowledgement_size));
+  send_replies();
+  EXPECT_THAT(take_sizes(200ms), ElementsAre(reply_size, reply_size));
+}
+
+TEST_F(EndpointTest, SendsEachDatagramOnItsOwnStreamWhateverWasPrefetched) {
+  Browser& first = connect_browser();
+  Browser& second = connect_browser();
+  const Address unknown{{}, 1, Transport::webrtc};
+  for (Browser* browser : {&first, &second}) {
+    browser->client.send_datagram(sealed_reply);
+    run_round_trips(*browser);
+  }
+  for (const std::vector<Address>& peers : std::vector<std::vector<Address>>{
+           {second.role_address, second.address, unknown, first.role_address},
+           {first.role_address, second.role_address},
+           {unknown}}) {
+    endpoint->send_in_background(0, [&](Network& task_network) {
+      dynamic_cast<PeerPrefetcher&>(task_network).prefetch_peers(peers);
+      for (const Address& destination : {second.role_address, unknown, first.role_address})
+        task_network.send(destination, sealed_reply, {});
+    });
+    const std::vector<SentDatagram> datagrams = network.take_datagrams();
+    ASSERT_EQ(datagrams.size(), 2);
+    EXPECT_THAT(second.client.handle_datagram(datagrams[0].bytes),
+                testing::Optional(testing::ElementsAreArray(sealed_reply)));
+    EXPECT_THAT(first.client.handle_datagram(datagrams[1].bytes),
+                testing::Optional(testing::ElementsAreArray(sealed_reply)));
+  }
 }
 
 TEST_F(EndpointTest, EncryptsTheDatagramsOfABackgroundTask) {
