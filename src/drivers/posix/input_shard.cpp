@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/byte_writer.h"
+#include "base/prefetch.h"
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::posix {
@@ -14,6 +15,13 @@ constexpr Duration read_interval = 1ms;
 constexpr Duration max_wait_duration = 50ms;
 constexpr std::size_t max_queued_size = 4 << 20;
 constexpr std::size_t delivery_record_count = 64;
+constexpr std::size_t typical_delivery_size = 40 * delivery_record_count;
+
+void prefetch_bytes(std::span<const std::byte> bytes) {
+  constexpr std::size_t cache_line_size = 64;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_size)
+    prefetch_line(&bytes[offset]);
+}
 
 }  // namespace
 
@@ -79,6 +87,7 @@ void InputShard::start_reading(NodeProxy& filter, InputDecoder* decoder) {
   const std::lock_guard lock{filter_mutex_};
   filter.set_role(*recorder_);
   filter_ = &filter;
+  prefetcher_ = dynamic_cast<PeerPrefetcher*>(&filter);
   recorder_->decoder = decoder_ = decoder;
 }
 
@@ -120,12 +129,18 @@ InputShard::WakeCondition InputShard::filter_datagrams(TimePoint now) {
   const Duration queue_delay = now - queue_time_.load();
   recorder_->is_shedding = queue_delay > max_sheddable_queue_delay;
   bool has_received = false;
+  sources_.clear();
+  datagrams_.clear();
   const bool has_backlog =
       receiver_.receive_datagrams(socket_, [&](const Address& source, ByteView datagram) {
         has_received = true;
-        if (!shedder_.try_shed_datagram(now, datagram))
-          filter_->handle_datagram(now, source, datagram);
+        if (shedder_.try_shed_datagram(now, datagram)) return;
+        sources_.push_back(source);
+        datagrams_.push_back(datagram);
       });
+  if (prefetcher_ != nullptr) prefetcher_->prefetch_peers(sources_);
+  for (std::size_t index = 0; index < sources_.size(); ++index)
+    filter_->handle_datagram(now, sources_[index], datagrams_[index]);
   shedder_.record_read(now, has_backlog || queue_delay > max_handshake_queue_delay);
   filter_->handle_timeout(now);
   publish_batch(now);
@@ -165,13 +180,26 @@ bool InputShard::has_input() {
   const std::lock_guard lock{queue_mutex_};
   if (error_) std::rethrow_exception(error_);
   std::swap(current_batch_, queued_batch_);
-  queue_time_ = infinite_future;
+  current_time_ = queue_time_.exchange(infinite_future);
   is_queue_full_ = false;
   return true;
 }
 
+TimePoint InputShard::get_input_time() const {
+  return record_index_ < current_batch_.records.size() ? current_time_ : queue_time_.load();
+}
+
+// Another core has written the input, and the node's thread alternates between the shards.
+void InputShard::prefetch_input() const {
+  const std::span records = std::span{current_batch_.records}.subspan(record_index_);
+  prefetch_bytes(std::as_bytes(records.first(std::min(records.size(), delivery_record_count))));
+  const ByteView bytes = ByteView{current_batch_.bytes}.subspan(byte_offset_);
+  prefetch_bytes(std::as_bytes(bytes.first(std::min(bytes.size(), typical_delivery_size))));
+}
+
 std::size_t InputShard::deliver_input(TimePoint now, const Consumer& consumer) {
   if (!has_input()) return 0;
+  prefetch_input();
   std::size_t decoded_count = 0;
   const auto flush_decoded = [&] {
     if (!decoded_datagrams_.empty()) decoder_->handle_decoded(now, decoded_datagrams_);

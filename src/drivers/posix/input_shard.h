@@ -8,6 +8,7 @@
 
 #include "base/input_decoder.h"
 #include "base/node_proxy.h"
+#include "base/peer_prefetcher.h"
 #include "drivers/posix/input_shedder.h"
 #include "drivers/posix/udp_socket.h"
 
@@ -47,6 +48,8 @@ class InputShard {
   void filter_datagram(const Address& source, ByteView datagram);
   // Rethrows an exception of the filter.
   [[nodiscard]] bool has_input();
+  // When the oldest input that deliver_input has yet to pass on was queued, or infinite_future.
+  [[nodiscard]] TimePoint get_input_time() const;
   // Passes some of the input to the node, and the filter's datagrams to its network. Returns the
   // number of decoded datagrams, which bypass Consumer::handle_datagram.
   std::size_t deliver_input(TimePoint now, const Consumer& consumer);
@@ -73,12 +76,16 @@ class InputShard {
 
   [[nodiscard]] WakeCondition filter_datagrams(TimePoint now);
   void publish_batch(TimePoint now);
+  void prefetch_input() const;
 
   const UdpSocket& socket_;
   std::function<void()> wake_consumer_;
 
-  mutable std::mutex filter_mutex_;  // Guards the next five. It is locked first.
+  mutable std::mutex filter_mutex_;  // Guards the next eight. It is locked first.
   Node* filter_ = nullptr;
+  PeerPrefetcher* prefetcher_ = nullptr;  // The filter, if it is one.
+  std::vector<Address> sources_;          // These two hold the datagrams of one read.
+  std::vector<ByteView> datagrams_;
   std::unique_ptr<Recorder> recorder_;
   UdpReceiver receiver_;
   InputShedder shedder_;
@@ -91,6 +98,7 @@ class InputShard {
   std::atomic<bool> is_queue_full_ = false;
 
   alignas(64) Batch current_batch_;
+  TimePoint current_time_;  // The queue_time_ of current_batch_.
   InputDecoder* decoder_ = nullptr;
   std::vector<DecodedDatagram> decoded_datagrams_;
   std::size_t record_index_ = 0;

@@ -13,6 +13,9 @@ constexpr std::size_t batch_task_size = 64'000;     // Smaller tasks share a bat
 constexpr std::size_t max_batches_per_thread = 16;  // About 5 ms of work.
 // With too little CPU time, far fewer batches delay feeds and probes as much.
 constexpr Duration max_queue_delay = 4ms;
+// The caller sends nothing while input has waited for this long, up to a multiple of those limits.
+constexpr Duration max_input_delay = 2ms;
+constexpr int max_limit_scale = 6;
 // Waking a thread costs more than sending this much.
 constexpr std::size_t max_local_datagram_count = 8;
 constexpr std::size_t max_local_size = 30'000;
@@ -97,7 +100,8 @@ ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count
       open_batch_(std::make_unique<Batch>()) {
   for (const UdpSocket& thread_socket : std::span{sockets_}.first(thread_count)) {
     workers_.push_back(std::make_unique<Worker>(thread_socket));
-    if (sharding.is_client_packet) workers_.back()->shard = &sharding.create_shard(thread_socket);
+    if (sharding.is_client_packet)
+      shards_.push_back(workers_.back()->shard = &sharding.create_shard(thread_socket));
   }
   for (const auto& worker : workers_)
     worker->thread = std::thread{&ParallelSender::run_thread, this, std::ref(*worker)};
@@ -149,7 +153,8 @@ void ParallelSender::run_tasks(std::size_t task_count, const SendTask& task) {
 void ParallelSender::flush_datagrams() {
   if (open_batch_->wire_size == 0) return;
   if (open_batch_->get_datagram_count() > max_local_datagram_count ||
-      open_batch_->wire_size > max_local_size || queued_count_ > 0) {
+      open_batch_->wire_size > max_local_size || queued_count_ > 0 ||
+      is_input_overdue(get_monotonic_time())) {
     submit_batch();
   } else {
     submitted_size_ += open_batch_->wire_size;
@@ -162,7 +167,7 @@ SendProgress ParallelSender::get_progress() const {
   const std::uint64_t sent_size = sent_size_;
   return {.time = get_monotonic_time(),
           .unsent_size = submitted_size_ - sent_size + open_batch_->wire_size,
-          .is_backlogged = has_helped_};
+          .is_backlogged = is_backlogged_};
 }
 
 UdpSendCounters ParallelSender::get_counters() const {
@@ -178,15 +183,13 @@ void ParallelSender::submit_batch() {
   std::unique_lock lock{mutex_};
   queued_batches_.push_back(std::move(open_batch_));
   ++queued_count_;
-  has_helped_ = false;
-  while (
-      queued_batches_.size() > max_batches_per_thread * workers_.size() ||
-      (!queued_batches_.empty() && now - queued_batches_.front()->submit_time > max_queue_delay)) {
+  is_backlogged_ = exceeds_limits(now);
+  while (exceeds_limits(now, max_limit_scale) ||
+         (exceeds_limits(now) && !is_input_overdue(get_monotonic_time()))) {
     open_batch_ = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     --queued_count_;
     lock.unlock();
-    has_helped_ = true;
     send_open_batch();
     lock.lock();
     unused_batches_.push_back(std::move(open_batch_));
@@ -194,11 +197,30 @@ void ParallelSender::submit_batch() {
   if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
   open_batch_ = std::move(unused_batches_.back());
   unused_batches_.pop_back();
-  const Worker* idle_worker = idle_workers_.empty() ? nullptr : idle_workers_.back();
-  if (idle_worker != nullptr) idle_workers_.pop_back();
+  const Worker* idle_worker = take_idle_worker();
   lock.unlock();
   if (idle_worker != nullptr) idle_worker->wake_thread();
   open_batch_->clear_datagrams();
+}
+
+bool ParallelSender::is_input_overdue(TimePoint now) const {
+  return std::ranges::any_of(shards_, [now](const InputShard* shard) {
+    return shard->get_input_time() < now - max_input_delay;
+  });
+}
+
+bool ParallelSender::exceeds_limits(TimePoint now, int scale) const {
+  return queued_batches_.size() > scale * max_batches_per_thread * workers_.size() ||
+         (!queued_batches_.empty() &&
+          now - queued_batches_.front()->submit_time > scale * max_queue_delay);
+}
+
+// A wake-up costs microseconds in a virtual machine, so each woken thread wakes the next one.
+const ParallelSender::Worker* ParallelSender::take_idle_worker() {
+  if (queued_batches_.empty() || idle_workers_.empty() || waking_worker_ != nullptr) return nullptr;
+  waking_worker_ = idle_workers_.back();
+  idle_workers_.pop_back();
+  return waking_worker_;
 }
 
 void ParallelSender::send_open_batch() {
@@ -242,7 +264,9 @@ bool ParallelSender::run_next_work(Worker& worker) {
     std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     --queued_count_;
+    const Worker* idle_worker = take_idle_worker();
     lock.unlock();
+    if (idle_worker != nullptr) idle_worker->wake_thread();
     batch->send_datagrams(worker.network);
     lock.lock();
     sent_size_ += batch->wire_size;
@@ -269,6 +293,7 @@ bool ParallelSender::wait_for_work(Worker& worker) {
   if (eventfd_t count = 0; descriptors[0].revents != 0) eventfd_read(descriptors[0].fd, &count);
   lock.lock();
   std::erase(idle_workers_, &worker);
+  if (waking_worker_ == &worker) waking_worker_ = nullptr;
   return true;
 }
 

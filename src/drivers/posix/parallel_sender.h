@@ -33,8 +33,9 @@ class ParallelSender {
                  const ShardingOptions& sharding = {});
   ~ParallelSender();  // Waits until the flushed datagrams are sent.
 
-  // Copies the datagram. While the threads are more than a few milliseconds behind, the caller
-  // sends too, so a backlog stays in the node's own queue, which knows the priorities.
+  // Copies the datagram. While the threads are more than a few milliseconds behind, get_progress
+  // reports that, so a backlog stays in the node's own queue, which knows the priorities. The
+  // caller then sends too, unless the shards' input waits for it: no other thread can handle that.
   void queue_datagram(const Address& destination, ByteView header, ByteView payload);
   // See Network::send_in_background.
   void queue_task(std::size_t wire_size, BackgroundTask task);
@@ -53,6 +54,11 @@ class ParallelSender {
 
   void submit_batch();
   void send_open_batch();
+  [[nodiscard]] bool is_input_overdue(TimePoint now) const;
+  // These two need mutex_. `scale` multiplies the limits of the queue.
+  [[nodiscard]] bool exceeds_limits(TimePoint now, int scale = 1) const;
+  // Returns the thread that the caller must wake for queued_batches_, or nullptr.
+  [[nodiscard]] const Worker* take_idle_worker();
   [[nodiscard]] bool has_unclaimed_tasks() const { return next_task_index_ < task_count_; }
   void claim_tasks(SocketNetwork& network);
   [[nodiscard]] bool has_work() const { return !queued_batches_.empty() || has_unclaimed_tasks(); }
@@ -67,11 +73,13 @@ class ParallelSender {
   std::uint64_t submitted_size_ = 0;  // In wire bytes, without the open batch.
   std::unique_ptr<Batch> open_batch_;
   Address previous_destination_;
-  bool has_helped_ = false;  // In the latest call of submit_batch.
+  std::vector<const InputShard*> shards_;
+  bool is_backlogged_ = false;  // In the latest call of submit_batch.
 
   // The threads share the members from here on, which therefore start a cache line.
   alignas(64) mutable std::mutex mutex_;
-  std::vector<Worker*> idle_workers_;  // The last has waited the shortest time.
+  std::vector<Worker*> idle_workers_;      // The last has waited the shortest time.
+  const Worker* waking_worker_ = nullptr;  // It has been woken for a batch, and has yet to run.
   bool is_stopping_ = false;
   std::deque<std::unique_ptr<Batch>> queued_batches_;
   std::atomic<std::size_t> queued_count_ = 0;  // Its size, for reading without the lock.

@@ -110,7 +110,7 @@ class UdpReceiver {
   explicit UdpReceiver(std::size_t buffer_count = 32);
   ~UdpReceiver();
 
-  // Normally makes one system call. Returns true if it filled every buffer, so more may be queued.
+  // Returns true if more may be queued. Each datagram remains valid until the next call.
   bool receive_datagrams(const UdpSocket& socket, const DatagramHandler& handle_datagram);
   // When the datagram that is being handled reached the socket, since the Unix epoch. nullopt
   // without UdpSocketOptions::records_arrival_time.

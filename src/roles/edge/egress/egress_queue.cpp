@@ -1,6 +1,7 @@
 #include "roles/edge/egress/egress_queue.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "policy/capacity.h"
 #include "wire/rehearsal.h"
@@ -16,7 +17,29 @@ constexpr Duration max_time_slice = 6ms;
 constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
 constexpr std::uint32_t max_held_stripe_count = 7;  // Of one chunk. More fill a send call.
 constexpr std::size_t prefetch_distance = 6;        // In destinations.
-constexpr PeerIndex direct_prefetch_distance = 60;  // In peer indices.
+constexpr PeerIndex scan_size = 512;                // In peer indices.
+
+using DuePeers = boost::container::static_vector<PeerIndex, scan_size>;
+
+// The peers in [first_peer, end_peer) whose stripes are not held back in the pass of `chunk_index`.
+// Whether a peer has stripes is unpredictable, so the loop does not branch on it.
+DuePeers list_due_peers(const std::vector<StripeMask>& masks, PeerIndex first_peer,
+                        PeerIndex end_peer, std::uint32_t chunk_index, std::uint32_t chunk_count) {
+  DuePeers peers(end_peer - first_peer, boost::container::default_init);
+  std::size_t due_count = 0;
+  std::uint32_t remainder = (first_peer + chunk_index) % chunk_count;
+  for (PeerIndex peer = first_peer; peer < end_peer; ++peer) {
+    const StripeMask mask = masks[peer];
+    const StripeMask without_first = mask & (mask - 1);
+    const bool is_large =
+        (without_first & (without_first - 1)) != 0 && count_stripes(mask) > max_held_stripe_count;
+    peers[due_count] = peer;
+    due_count += (remainder == 0 || is_large ? mask : 0) != 0 ? 1 : 0;
+    remainder = remainder + 1 == chunk_count ? 0 : remainder + 1;
+  }
+  peers.resize(due_count);
+  return peers;
+}
 
 }  // namespace
 
@@ -60,7 +83,7 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
   auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
   if (repair == repairs.end()) repair = repairs.insert(repair, PendingRepair{chunk_id});
   const PendingRepair before = *repair;
-  repair->mask |= mask & ~get_queued_mask(peer, chunk_id);
+  repair->mask |= mask & ~get_queued_direct_mask(peer, chunk_id, mask);
   if (delivery == Delivery::repair) repair->priority_mask |= mask & repair->mask;
   TrackQueue& queue = get_queue(chunk_id.track_id);
   queue.backlog_count += repair->get_backlog_count() - before.get_backlog_count();
@@ -75,7 +98,7 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
 void EgressQueue::add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask) {
   if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
   // While nothing is held, they need no job of their own.
-  add_direct_stripes(peer, chunk_id, mask & ~get_queued_mask(peer, chunk_id),
+  add_direct_stripes(peer, chunk_id, mask & ~get_queued_mask(peer, chunk_id, mask),
                      get_coalesced_count() > 1);
 }
 
@@ -85,7 +108,9 @@ void EgressQueue::add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMas
   DirectJob& job = queue.direct_jobs[{chunk_id.sequence, is_paced}];
   queue.set_held(job, false);
   if (peer >= job.masks.size()) job.masks.resize(peer + 1);
-  queue.backlog_count += count_stripes(mask & ~job.masks[peer]);
+  const std::uint32_t added_count = count_stripes(mask & ~job.masks[peer]);
+  queue.backlog_count += added_count;
+  job.stripe_count += added_count;
   job.masks[peer] |= mask;
   if (peer >= direct_masks_.size()) direct_masks_.resize(peer + 1);
   direct_masks_[peer] |= mask;
@@ -115,7 +140,9 @@ void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
   for (auto& [track_id, queue] : queues_) {
     for (auto& [key, job] : queue.direct_jobs) {
       if (peer >= job.masks.size()) continue;
-      if (!job.is_held) queue.backlog_count -= count_stripes(job.masks[peer] & ~mask);
+      const std::uint32_t removed_count = count_stripes(job.masks[peer] & ~mask);
+      if (!job.is_held) queue.backlog_count -= removed_count;
+      job.stripe_count -= removed_count;
       job.masks[peer] &= mask;
     }
   }
@@ -133,21 +160,26 @@ TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
   return time;
 }
 
-StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id) const {
-  StripeMask direct_mask = 0;
-  const bool has_direct_stripes = peer < direct_masks_.size() && direct_masks_[peer] != 0;
-  if (const TrackQueue* queue =
-          has_direct_stripes ? find_value(queues_, chunk_id.track_id) : nullptr) {
-    for (const bool is_paced : {false, true}) {
-      if (const DirectJob* job =
-              find_value(queue->direct_jobs, DirectKey{chunk_id.sequence, is_paced}))
-        direct_mask |= job->get_mask(peer);
-    }
-  }
+StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id, StripeMask mask) const {
+  const StripeMask direct_mask = get_queued_direct_mask(peer, chunk_id, mask);
   if (peer >= peers_.size()) return direct_mask;
   const PendingRepairs& repairs = peers_[peer].repairs;
   const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
-  return direct_mask | (repair == repairs.end() ? 0 : repair->mask);
+  return direct_mask | (repair == repairs.end() ? 0 : repair->mask & mask);
+}
+
+StripeMask EgressQueue::get_queued_direct_mask(PeerIndex peer, ChunkId chunk_id,
+                                               StripeMask mask) const {
+  if (peer >= direct_masks_.size() || (direct_masks_[peer] & mask) == 0) return 0;
+  const TrackQueue* queue = find_value(queues_, chunk_id.track_id);
+  if (queue == nullptr) return 0;
+  StripeMask direct_mask = 0;
+  for (const bool is_paced : {false, true}) {
+    if (const DirectJob* job =
+            find_value(queue->direct_jobs, DirectKey{chunk_id.sequence, is_paced}))
+      direct_mask |= job->get_mask(peer);
+  }
+  return direct_mask & mask;
 }
 
 std::size_t EgressQueue::get_backlog_count(TrackId track_id) const {
@@ -165,7 +197,8 @@ void EgressQueue::send_stripes(TimePoint now) {
     }
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
-  if (!std::exchange(has_slice_ended_, false)) yield_time_ = now;
+  is_cpu_bound_ = std::exchange(has_slice_ended_, false);
+  if (!is_cpu_bound_) yield_time_ = now;
   slice_end_time_.reset();
   bool is_limited = false;
   for (bool can_continue = true; can_continue;) {
@@ -207,7 +240,7 @@ void EgressQueue::prefetch_destination(PeerIndex peer) const {
   prefetch_object(destination.keys.tag_key);
 }
 
-bool EgressQueue::start_destination(bool is_feed) {
+bool EgressQueue::start_destination() {
   if (!batch_.is_full()) return true;
   batch_.flush_stripes();
   const std::optional<SendProgress> progress = network_.get_send_progress();
@@ -218,8 +251,8 @@ bool EgressQueue::start_destination(bool is_feed) {
         progress->time + std::clamp(progress->time - yield_time_, min_time_slice, max_time_slice);
   yield_time_ = progress->time;
   is_sender_backlogged_ |= progress->is_backlogged;
-  // Only this thread can handle input, so it does that before it helps with players' stripes.
-  has_slice_ended_ = progress->time >= *slice_end_time_ || (progress->is_backlogged && !is_feed);
+  // Stripes that wait in this queue can still share send calls, and feeds can overtake them.
+  has_slice_ended_ = progress->time >= *slice_end_time_ || progress->is_backlogged;
   return !has_slice_ended_;
 }
 
@@ -267,9 +300,7 @@ EgressQueue::DirectJobs::iterator EgressQueue::TrackQueue::find_direct_job() {
 
 void EgressQueue::TrackQueue::set_held(DirectJob& job, bool is_held) {
   if (std::exchange(job.is_held, is_held) == is_held) return;
-  std::size_t stripe_count = 0;
-  for (const StripeMask mask : job.masks) stripe_count += count_stripes(mask);
-  backlog_count = is_held ? backlog_count - stripe_count : backlog_count + stripe_count;
+  backlog_count = is_held ? backlog_count - job.stripe_count : backlog_count + job.stripe_count;
   job.next_peer = 0;
 }
 
@@ -294,7 +325,7 @@ bool EgressQueue::send_feeds(TimePoint now) {
     }
     FeedJob& job = feed_jobs_.front();
     if (job.is_sent || job.generation != peers_[job.peer].generation) continue;
-    if (!start_destination(/*is_feed=*/true) || !send_feed_job(job, is_stale)) return false;
+    if (!start_destination() || !send_feed_job(job, is_stale)) return false;
     // While CPU time is the limit, a node's later stripes share the send call.
     for (std::size_t index = 0; is_sender_backlogged_ && feed_jobs_[index].next_distance != 0;) {
       index += feed_jobs_[index].next_distance;
@@ -331,19 +362,20 @@ bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
   }
   const std::uint32_t chunk_count =
       job.hold_time || key.is_paced ? 1 : coalescing_.get_chunk_count();
-  const auto is_due = [&job, chunk_count, chunk_index = key.sequence.get_index()](PeerIndex peer) {
-    const StripeMask mask = job.get_mask(peer);
-    return mask != 0 &&
-           ((peer + chunk_index) % chunk_count == 0 || count_stripes(mask) > max_held_stripe_count);
-  };
-  for (PeerIndex& peer = job.next_peer; peer < job.masks.size(); ++peer) {
-    if (is_due(peer + direct_prefetch_distance))
-      prefetch_destination(peer + direct_prefetch_distance);
-    if (!is_due(peer)) continue;
-    if (!start_destination()) return false;
-    for (const auto& [due_job, chunk] : due_jobs) {
-      if (!send_direct_run(queue, *due_job, chunk, peer)) return false;
+  while (job.next_peer < job.masks.size()) {
+    const PeerIndex end_peer = std::min<PeerIndex>(job.next_peer + scan_size, job.masks.size());
+    const DuePeers peers =
+        list_due_peers(job.masks, job.next_peer, end_peer, key.sequence.get_index(), chunk_count);
+    for (std::size_t index = 0; index < peers.size() + prefetch_distance; ++index) {
+      if (index < peers.size()) prefetch_destination(peers[index]);
+      if (index < prefetch_distance) continue;
+      const PeerIndex peer = job.next_peer = peers[index - prefetch_distance];
+      if (!start_destination()) return false;
+      for (const auto& [due_job, chunk] : due_jobs) {
+        if (!send_direct_run(queue, *due_job, chunk, peer)) return false;
+      }
     }
+    job.next_peer = end_peer;
   }
   if (chunk_count == 1) {
     queue.direct_jobs.erase(queue.find_direct_job());
@@ -365,20 +397,17 @@ bool EgressQueue::send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk
   const std::uint32_t done_count = count_stripes(done_mask);
   (chunk == nullptr ? counters_.expired_count : counters_.direct_count) += done_count;
   if (!job.is_held) queue.backlog_count -= done_count;
+  job.stripe_count -= done_count;
   job.masks[peer] &= ~done_mask;
   return done_mask == mask;
 }
 
 bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
-  const bool is_catch_up = delivery == Delivery::catch_up;
   RepairJobs& jobs = queue.get_repair_jobs(delivery);
   const SequenceNumber sequence = jobs.begin()->first;
   std::deque<PeerIndex>& peers = jobs.begin()->second.peers;
   StoredChunk* chunk = queue.track.store.find_chunk(sequence);
   const ChunkId chunk_id{queue.track.id, sequence};
-  std::uint64_t& counter = chunk == nullptr ? counters_.expired_count
-                           : is_catch_up    ? counters_.catch_up_count
-                                            : counters_.repair_count;
   for (; !peers.empty(); peers.pop_front()) {
     if (peers.size() > prefetch_distance) {
       prefetch_peer(peers[prefetch_distance]);
@@ -388,18 +417,40 @@ bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
     const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
     if (repair == repairs.end()) continue;
     if (!start_destination()) return false;
-    const StripeMask mask = repair->get_mask(delivery);
-    const StripeMask done_mask =
-        chunk == nullptr || mask == 0 ? mask : send_run(peers.front(), *chunk, {0, true, mask});
-    counter += count_stripes(done_mask);
-    if (!is_catch_up) queue.backlog_count -= count_stripes(done_mask);
-    repair->mask &= ~done_mask;
-    repair->priority_mask &= ~done_mask;
-    if (done_mask != mask) return false;
+    if (!send_repair_run(queue, *repair, chunk, peers.front(), delivery)) return false;
     if (repair->mask == 0) repairs.erase(repair);
+    if (is_cpu_bound_ && chunk != nullptr && !repairs.empty())
+      send_queued_repairs(queue, peers.front());
   }
   jobs.erase(jobs.begin());
   return true;
+}
+
+void EgressQueue::send_queued_repairs(TrackQueue& queue, PeerIndex peer) {
+  PendingRepairs& repairs = peers_[peer].repairs;
+  for (auto repair = repairs.begin(); repair != repairs.end();) {
+    StoredChunk* chunk = repair->id.track_id == queue.track.id
+                             ? queue.track.store.find_chunk(repair->id.sequence)
+                             : nullptr;
+    if (chunk != nullptr && !send_repair_run(queue, *repair, chunk, peer, Delivery::repair)) return;
+    repair = repair->mask == 0 ? repairs.erase(repair) : repair + 1;
+  }
+}
+
+bool EgressQueue::send_repair_run(TrackQueue& queue, PendingRepair& repair, StoredChunk* chunk,
+                                  PeerIndex peer, Delivery delivery) {
+  const bool is_catch_up = delivery == Delivery::catch_up;
+  const StripeMask mask = repair.get_mask(delivery);
+  const StripeMask done_mask =
+      chunk == nullptr || mask == 0 ? mask : send_run(peer, *chunk, {0, true, mask});
+  const std::uint32_t done_count = count_stripes(done_mask);
+  (chunk == nullptr ? counters_.expired_count
+   : is_catch_up    ? counters_.catch_up_count
+                    : counters_.repair_count) += done_count;
+  if (!is_catch_up) queue.backlog_count -= done_count;
+  repair.mask &= ~done_mask;
+  repair.priority_mask &= ~done_mask;
+  return done_mask == mask;
 }
 
 StripeMask EgressQueue::send_run(PeerIndex peer, StoredChunk& chunk, StripeRun run) {

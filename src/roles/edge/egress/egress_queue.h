@@ -2,7 +2,8 @@
 // may delay a direct stripe, but not until it expires.
 //
 // A send call costs as much as a dozen further datagrams in it. An edge that is short of CPU time
-// therefore holds small grants back, and sends the stripes of several chunks in one call.
+// therefore holds small grants back, and sends the stripes of several chunks in one call. It also
+// sends all queued repairs of a player together, so a backlog of repairs lowers their cost.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -55,7 +56,9 @@ class EgressQueue {
   void cancel_all(PeerIndex peer);
   // Cancels the queued direct stripes that are not in `mask`.
   void keep_direct_stripes(PeerIndex peer, StripeMask mask);
-  [[nodiscard]] StripeMask get_queued_mask(PeerIndex peer, ChunkId chunk_id) const;
+  // The stripes of `mask` that are queued.
+  [[nodiscard]] StripeMask get_queued_mask(PeerIndex peer, ChunkId chunk_id,
+                                           StripeMask mask = all_data_stripes_mask) const;
 
   void set_capacity_lost(bool has_lost_capacity) { has_lost_capacity_ = has_lost_capacity; }
   // Sends what the egress limit allows, but returns after a time slice so that input is not
@@ -110,6 +113,7 @@ class EgressQueue {
   // Dense, so that a chunk costs the edge's thread one sequential pass over its recipients.
   struct DirectJob {
     std::vector<StripeMask> masks;           // By PeerIndex.
+    std::size_t stripe_count = 0;            // In `masks`.
     PeerIndex next_peer = 0;                 // The masks before it are 0.
     TimePoint start_time = infinite_future;  // Of the first call of send_stripes that found it.
     // When the first pass ended. Its remaining stripes are then held until they are released.
@@ -155,19 +159,27 @@ class EgressQueue {
   };
 
   [[nodiscard]] PeerState& get_peer_state(PeerIndex peer);
+  [[nodiscard]] StripeMask get_queued_direct_mask(PeerIndex peer, ChunkId chunk_id,
+                                                  StripeMask mask) const;
   void add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, bool is_paced);
   // Each returns false if the egress limit or the end of the time slice stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
   [[nodiscard]] bool send_feed_job(FeedJob& job, bool is_stale);
   [[nodiscard]] bool send_direct_job(TimePoint now, TrackQueue& queue);
   [[nodiscard]] bool send_repair_job(TrackQueue& queue, Delivery delivery);
+  // Sends or, if `chunk` is nullptr, discards the stripes of `repair` that have `delivery`. Returns
+  // true if none remain.
+  [[nodiscard]] bool send_repair_run(TrackQueue& queue, PendingRepair& repair, StoredChunk* chunk,
+                                     PeerIndex peer, Delivery delivery);
+  // Sends the repairs of the queue's track for `peer`, as far as the egress limit allows.
+  void send_queued_repairs(TrackQueue& queue, PeerIndex peer);
   // Sends or, if `chunk` is nullptr, discards the stripes of `job` for `peer`. Returns true if none
   // remain.
   [[nodiscard]] bool send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk* chunk,
                                      PeerIndex peer);
   void prefetch_destination(PeerIndex peer) const;
   // Call before each destination. Returns false if the time slice has ended.
-  [[nodiscard]] bool start_destination(bool is_feed = false);
+  [[nodiscard]] bool start_destination();
   // The next job for players, or nullopt if there is none.
   [[nodiscard]] std::optional<JobChoice> choose_job(TimePoint now);
   [[nodiscard]] TrackQueue& get_queue(TrackId track_id);
@@ -181,6 +193,7 @@ class EgressQueue {
   StripeBatch batch_;
   std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
   bool has_slice_ended_ = false;
+  bool is_cpu_bound_ = false;                // has_slice_ended_ of the previous time slice.
   bool is_sender_backlogged_ = false;        // Since the queue was last empty.
   std::optional<TimePoint> slice_end_time_;  // Set with the first full batch of send_stripes.
   TimePoint yield_time_;                     // When the previous time slice ended.

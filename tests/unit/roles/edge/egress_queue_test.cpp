@@ -22,6 +22,8 @@ class SlowNetwork final : public Network {
     if (std::exchange(previous_destination_, destination) != destination) {
       now += call_duration;
       ++call_count;
+    } else if (header[2] == 1) {
+      now += shared_repair_duration;
     }
     const auto chunk_index = read_big_endian<std::uint16_t>(&header[header.size() - 6]);
     ++stripe_counts[{destination.get_ipv4() - 100, chunk_index, header[2]}];
@@ -32,6 +34,7 @@ class SlowNetwork final : public Network {
   RecordingNetwork control;
   TimePoint now{1s};
   Duration call_duration{};
+  Duration shared_repair_duration{};  // For stripe 1, unless it starts a send call.
   std::map<std::uint32_t, TimePoint> chunk_times;
   std::map<std::tuple<PeerIndex, std::uint32_t, std::uint8_t>, int> stripe_counts;
   std::size_t call_count = 0;
@@ -160,11 +163,36 @@ TEST_F(EgressQueueTest, DropsASurgeOfJoinsOnlyIfCoalescingDoesNotSuffice) {
   EXPECT_FALSE(defer_datagram({}, {}, {}));
 }
 
+TEST_F(EgressQueueTest, SendsEveryRepairOnceOnAThirdOfTheCpuTimeBySharingSendCalls) {
+  start_shortage();
+  requests_repairs = true;
+  const std::size_t previous_count = std::exchange(added_count, 0);
+  run_edge(3s);
+  EXPECT_FALSE(queue.get_cpu_shortage().is_active(now));
+  run_edge(1s, /*has_stream=*/false);
+  EXPECT_EQ(queue.get_counters().repair_count, added_count);
+  EXPECT_EQ(network.stripe_counts.size(), previous_count + 2 * added_count);
+  EXPECT_THAT(network.stripe_counts, Each(Pair(testing::_, 1)));
+  EXPECT_EQ(queue.get_backlog_count({}), 0);
+  EXPECT_EQ(queue.get_next_timeout(), infinite_future);
+}
+
+TEST_F(EgressQueueTest, SendsRepairsInTheOrderOfTheirChunksWithEnoughCpuTime) {
+  masks.assign(player_count, 0);
+  requests_repairs = true;
+  add_chunk();
+  add_chunk();
+  run_edge(40ms, /*has_stream=*/false);
+  EXPECT_EQ(queue.get_counters().repair_count, 2 * player_count);
+  EXPECT_EQ(network.call_count, 2 * player_count);
+}
+
 TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
   start_shortage();
   const CpuShortage& shortage = queue.get_cpu_shortage();
   EXPECT_FALSE(shortage.is_active(now));
   requests_repairs = true;
+  network.shared_repair_duration = network.call_duration;
   run_edge(3s);
   network.max_delay = {};
   const std::uint64_t repair_count = queue.get_counters().repair_count;
@@ -175,7 +203,7 @@ TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
   EXPECT_GT(shortage.get_retry_duration(), 500ms);
   EXPECT_LE(shortage.get_retry_duration(), 1s);
 
-  network.call_duration = {};
+  network.call_duration = network.shared_repair_duration = {};
   run_edge(100ms);
   EXPECT_FALSE(shortage.refuses_repairs());
   run_edge(2s);
