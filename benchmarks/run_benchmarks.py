@@ -13,7 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import peers
-from veth_pair import LOOPBACK, Topology, create_veth_pair, wrap_command
+from veth_pair import LOOPBACK, Topology, count_backlog_overflows, create_veth_pair, wrap_command
 
 Figures = dict[str, float]
 Case = Callable[[], Figures]
@@ -68,7 +68,15 @@ class Runner:
         polls_receive_queues = not (self.arguments.no_receive_polling or self.arguments.tiny)
         with create_veth_pair(core_count, polls_receive_queues) as self.topology:
             try:
-                return case()
+                server, client = self.topology.server_namespace, self.topology.client_namespace
+                assert server and client
+                previous_count = count_backlog_overflows()
+                # The last two are losses of the benchmark, and not of the server.
+                return case() | {
+                    "server_socket_overflow_count": server.count_socket_overflows(),
+                    "client_socket_overflow_count": client.count_socket_overflows(),
+                    "client_backlog_overflow_count": count_backlog_overflows() - previous_count,
+                }
             finally:
                 self.topology = LOOPBACK
 

@@ -33,6 +33,12 @@ class Namespace:
     def get_path(self) -> str:
         return f"/proc/{self.owner_pid}/ns/net"
 
+    def count_socket_overflows(self) -> int:
+        """Returns the number of UDP datagrams that a full receive buffer has dropped."""
+        lines = Path(f"/proc/{self.owner_pid}/net/snmp").read_text().splitlines()
+        names, values = (line.split() for line in lines if line.startswith("Udp:"))
+        return int(values[names.index("RcvbufErrors")])
+
 
 @dataclass(frozen=True)
 class Topology:
@@ -67,6 +73,12 @@ def create_namespace() -> Iterator[Namespace]:
         if (line := owner.stdout.readline().strip()) != "ready":
             raise RuntimeError(f"cannot create a network namespace (needs root): {line}")
         yield Namespace(owner.pid)
+
+
+def count_backlog_overflows() -> int:
+    """Returns the number of packets that the full receive queue of any core has dropped."""
+    lines = Path("/proc/net/softnet_stat").read_text().splitlines()
+    return sum(int(line.split()[1], 16) for line in lines)
 
 
 def run_command(command: list[str]) -> None:

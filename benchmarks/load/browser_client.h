@@ -71,8 +71,8 @@ class BrowserClient final : public NodeProxy {
 
  private:
   // Chromium's timers. The last is the page's.
-  static constexpr webrtc_client::WebRtcClient::Options client_options{.first_retry_interval = 50ms,
-                                                                       .uses_libsrtp = false};
+  static constexpr webrtc_client::WebRtcClient::Options client_options{
+      .first_retry_interval = 50ms, .uses_independent_libraries = false};
   static constexpr Duration setup_check_interval = 50ms;
   static constexpr Duration connect_timeout = 5s;
 

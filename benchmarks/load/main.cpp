@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "drivers/webrtc/simd/simd_aead.h"
 #include "load/client_namespace.h"
 #include "load/options.h"
 
@@ -29,6 +30,7 @@ const std::map<std::string, Json (*)(const Options&)> benchmarks{
     {"requests", run_requests_benchmark}};
 
 int run_program(int argument_count, char** arguments) {
+  set_aead(webrtc::select_fastest_aead());
   Options options;
   options.program_directory = std::filesystem::canonical("/proc/self/exe").parent_path();
   options.work_directory = options.program_directory.parent_path() / "benchmark-files";

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -47,6 +48,16 @@ double get_main_thread_seconds(pid_t pid) {
   return nanoseconds / 1e9;
 }
 
+double get_system_seconds(pid_t pid) {
+  constexpr int stime_field_number = 15;  // See proc(5). The programs' names have no spaces.
+  std::ifstream fields{fmt::format("/proc/{}/stat", pid)};
+  std::string field;
+  for (int number = 1; number < stime_field_number; ++number) fields >> field;
+  double tick_count = 0;
+  fields >> tick_count;
+  return tick_count / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
 double get_peak_resident_mib(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::string word;
@@ -67,6 +78,9 @@ void Tally::add_tally(const Tally& other) {
   timely_stripes.add_counts(other.timely_stripes);
   requested_repairs.add_counts(other.requested_repairs);
   timely_repairs.add_counts(other.timely_repairs);
+  repair_delays_us.resize(std::max(repair_delays_us.size(), other.repair_delays_us.size()));
+  for (std::size_t index = 0; index < other.repair_delays_us.size(); ++index)
+    repair_delays_us[index].add_histogram(other.repair_delays_us[index]);
   delays_us.add_histogram(other.delays_us);
   answer_delays_us.add_histogram(other.answer_delays_us);
   late_count += other.late_count;
@@ -110,6 +124,8 @@ Usage measure_process(pid_t pid, Window& window, Duration duration) {
   window.set_interval(start, start + duration);
   const double start_cpu_seconds = get_cpu_seconds(pid);
   const double start_thread_seconds = get_main_thread_seconds(pid);
+  const double start_system_seconds = get_system_seconds(pid);
+  const double start_client_seconds = get_cpu_seconds(getpid());
   std::this_thread::sleep_for(duration);
   const double cpu_seconds = get_cpu_seconds(pid) - start_cpu_seconds;
   const double thread_seconds = get_main_thread_seconds(pid) - start_thread_seconds;
@@ -117,6 +133,8 @@ Usage measure_process(pid_t pid, Window& window, Duration duration) {
   return {.seconds = to_seconds(duration),
           .core_count = cpu_seconds / elapsed_seconds,
           .main_thread_core_count = thread_seconds / elapsed_seconds,
+          .kernel_core_count = (get_system_seconds(pid) - start_system_seconds) / elapsed_seconds,
+          .client_core_count = (get_cpu_seconds(getpid()) - start_client_seconds) / elapsed_seconds,
           .peak_resident_mib = get_peak_resident_mib(pid)};
 }
 

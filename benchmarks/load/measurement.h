@@ -65,6 +65,8 @@ struct Tally {
   ChunkCounts timely_stripes;  // Without repairs.
   ChunkCounts requested_repairs;
   ChunkCounts timely_repairs;
+  // From the request to its timely answer, by the request's phase of the LoadSchedule.
+  std::vector<checker::Histogram> repair_delays_us;
   checker::Histogram delays_us;
   checker::Histogram unqueued_delays_us;  // Without the wait for a client thread, if recorded.
   checker::Histogram answer_delays_us;    // Of players' first requests.
@@ -102,6 +104,8 @@ struct Usage {
   double seconds = 0;
   double core_count = 0;              // CPU time / elapsed time. It includes loopback delivery.
   double main_thread_core_count = 0;  // That thread runs the role.
+  double kernel_core_count = 0;       // The part of core_count that is system time.
+  double client_core_count = 0;       // Of this process, which runs the clients.
   double peak_resident_mib = 0;
 };
 

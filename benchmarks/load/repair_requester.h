@@ -23,7 +23,9 @@ class RepairRequester {
         excluded_mask_(excluded_mask),
         random_state_(mix_bits(seed)),
         stripe_index_(random_state_ % data_stripe_count),
-        tally_(tally) {}
+        tally_(tally) {
+    tally_.repair_delays_us.resize(schedule.get_phases().size());
+  }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     return request_time_.value_or(schedule_.get_start_time());
@@ -40,8 +42,8 @@ class RepairRequester {
     } while ((excluded_mask_ >> stripe_index_ & 1) != 0);
     std::erase_if(pending_, [&](const Repair& repair) { return repair.chunk->is_expired(now); });
     // The edge would answer two equal requests once.
-    if (std::ranges::count(pending_, Repair{chunk, stripe_index_}) > 0) return std::nullopt;
-    pending_.push_back({chunk, stripe_index_});
+    if (find_repair(*chunk, stripe_index_) != pending_.end()) return std::nullopt;
+    pending_.push_back({chunk, stripe_index_, now});
     tally_.requested_repairs.add_count(chunk->index);
     if (now < refusal_end_time_) return std::nullopt;
     return RepairRequest{.requests = {{chunk->sequence, StripeMask{1} << stripe_index_}},
@@ -53,17 +55,29 @@ class RepairRequester {
   }
 
   void handle_repair(TimePoint now, const SourceChunk& chunk, std::uint32_t stripe_index) {
-    if (std::erase(pending_, Repair{&chunk, stripe_index}) > 0 && !chunk.is_expired(now))
-      tally_.timely_repairs.add_count(chunk.index);
+    const auto repair = find_repair(chunk, stripe_index);
+    if (repair == pending_.end()) return;
+    const TimePoint request_time = repair->request_time;
+    pending_.erase(repair);
+    if (chunk.is_expired(now)) return;
+    tally_.timely_repairs.add_count(chunk.index);
+    if (const std::optional<std::size_t> index = schedule_.find_phase_index(request_time))
+      tally_.repair_delays_us[*index].add_value(std::max(now - request_time, 0us).count());
   }
 
  private:
   struct Repair {
     const SourceChunk* chunk;
     std::uint32_t stripe_index;
-
-    bool operator==(const Repair&) const = default;
+    TimePoint request_time;
   };
+
+  [[nodiscard]] std::vector<Repair>::iterator find_repair(const SourceChunk& chunk,
+                                                          std::uint32_t stripe_index) {
+    return std::ranges::find_if(pending_, [&](const Repair& repair) {
+      return repair.chunk == &chunk && repair.stripe_index == stripe_index;
+    });
+  }
 
   // A Poisson process has no memory, so it can start again with each phase.
   void schedule_request() {

@@ -70,7 +70,8 @@ struct FeedDelays {
   Tally before_storm;
   Tally after_storm;  // From its start.
   Tally in_shortage;
-  std::vector<Tally> by_phase;  // Of the schedule.
+  // Of the schedule. unqueued_delays_us ends when the kernel has received the stripe.
+  std::vector<Tally> by_phase;
 };
 
 class FeedReceiver final : public ChannelPeer {
@@ -82,7 +83,8 @@ class FeedReceiver final : public ChannelPeer {
         progress_(progress),
         start_delay_(start_delay),
         timeline_(timeline),
-        delays_(delays) {
+        delays_(delays),
+        arrival_time_(context.arrival_time) {
     for (const TrackId id : list_track_ids(track_count))
       counters_.emplace_back(cluster.get_origin(), progress.window, context.tally, id);
   }
@@ -120,8 +122,11 @@ class FeedReceiver final : public ChannelPeer {
         now, datagram, channel_.get_keys().tag_key);
     if (chunk == nullptr) return;
     const TimePoint publish_time = chunk->publish_time;
-    if (const auto index = timeline_.schedule.find_phase_index(publish_time))
-      delays_.by_phase[*index].add_delay(now - publish_time);
+    if (const auto index = timeline_.schedule.find_phase_index(publish_time)) {
+      Tally& tally = delays_.by_phase[*index];
+      tally.add_delay(now - publish_time);
+      tally.unqueued_delays_us.add_value(std::max(arrival_time_ - publish_time, 0us).count());
+    }
     const TimePoint storm_time = timeline_.storm_time;
     if (publish_time < storm_time - storm_duration) return;
     (timeline_.shortage.contains_time(publish_time) ? delays_.in_shortage
@@ -134,6 +139,7 @@ class FeedReceiver final : public ChannelPeer {
   Duration start_delay_;
   const Timeline& timeline_;
   FeedDelays& delays_;
+  const TimePoint& arrival_time_;
   std::vector<StripeCounter> counters_;  // By track id, which is also the session id.
   std::optional<TimePoint> update_time_;
   bool is_served_ = false;
@@ -257,8 +263,16 @@ class SiteLoad {
       phase_figures[phase.name + "_requests_per_s"] = static_cast<double>(request_count) / seconds;
       phase_figures[phase.name + "_answered_fraction"] = answered_fraction;
       phase_figures[phase.name + "_feed_delay_p99_ms"] = feeds.get_delay_ms(990);
+      phase_figures[phase.name + "_feed_delay_p50_ms"] = feeds.get_delay_ms(500);
+      phase_figures[phase.name + "_unqueued_feed_delay_p99_ms"] =
+          Tally{.delays_us = feeds.unqueued_delays_us}.get_delay_ms(990);
       phase_figures[phase.name + "_cores"] = usages[index].core_count;
       phase_figures[phase.name + "_role_thread_cores"] = usages[index].main_thread_core_count;
+      phase_figures[phase.name + "_kernel_cores"] = usages[index].kernel_core_count;
+      phase_figures[phase.name + "_client_cores"] = usages[index].client_core_count;
+      const Tally repairs{.delays_us = tally_.repair_delays_us.at(index)};
+      phase_figures[phase.name + "_repair_delay_p50_ms"] = repairs.get_delay_ms(500);
+      phase_figures[phase.name + "_repair_delay_p99_ms"] = repairs.get_delay_ms(990);
       cpu_seconds += usages[index].core_count * seconds;
       max_feed_delay_ms = std::max(max_feed_delay_ms, feeds.get_delay_ms(990));
       max_answer_rate = std::max(max_answer_rate, static_cast<double>(answer_count) / seconds);
@@ -343,14 +357,18 @@ class SiteLoad {
   }
 
   void create_clients(const Options& options, Duration ramp_duration) {
-    feeds_ = create_udp_clients(
-        {options.fog_count, feed_thread_count, true, feed_thread_count * sockets_per_thread},
-        [&](const ClientContext& context) {
-          return std::make_unique<FeedReceiver>(
-              cluster_, context, progress_,
-              spread_delay(ramp_duration, context.index, options.fog_count), timeline_,
-              feed_delays_.at(context.index % feed_thread_count), feed_counts_.size());
-        });
+    feeds_ = create_udp_clients({.client_count = options.fog_count,
+                                 .thread_count = feed_thread_count,
+                                 .has_receive_offload = true,
+                                 .max_socket_count = feed_thread_count * sockets_per_thread,
+                                 .records_arrival_time = !get_phases().empty()},
+                                [&](const ClientContext& context) {
+                                  return std::make_unique<FeedReceiver>(
+                                      cluster_, context, progress_,
+                                      spread_delay(ramp_duration, context.index, options.fog_count),
+                                      timeline_, feed_delays_.at(context.index % feed_thread_count),
+                                      feed_counts_.size());
+                                });
     players_ =
         create_udp_clients({player_count_, options.client_thread_count, options.has_receive_offload,
                             options.client_thread_count * sockets_per_thread},

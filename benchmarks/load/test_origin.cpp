@@ -1,6 +1,7 @@
 #include "load/test_origin.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "drivers/posix/event_loop.h"
 #include "drivers/storage/file_storage.h"
@@ -18,6 +19,22 @@ StreamContract create_contract(const StreamShape& shape, Bitrate rate) {
   if (shape.peak_ratio == 1) return {rate, rate};
   return create_stream_contract(static_cast<double>(rate.bits_per_second) / 1000, shape.peak_ratio,
                                 peak_buffer);
+}
+
+// Many fog nodes get each parity stripe, so a thread keeps those of the last few chunks.
+ByteView get_parity(const SourceChunk& chunk, std::uint8_t stripe_index) {
+  struct Entry {
+    const SourceChunk* chunk = nullptr;
+    Bytes stripe;
+  };
+  constexpr std::size_t cached_chunk_count = 16;
+  thread_local std::vector<Entry> entries(cached_chunk_count * stripe_index_count);
+  Entry& entry = entries[chunk.index % cached_chunk_count * stripe_index_count + stripe_index];
+  if (std::exchange(entry.chunk, &chunk) != &chunk) {
+    entry.stripe.resize(chunk.sealed_bytes.size() / data_stripe_count);
+    encode_stripe(chunk.sealed_bytes, stripe_index, entry.stripe);
+  }
+  return entry.stripe;
 }
 
 }  // namespace
@@ -76,14 +93,9 @@ const SourceChunk* TestOrigin::verify_stripe(const Stripe& stripe, Tally& tally)
   const SourceChunk* chunk = find_chunk(stripe.header.sequence, stripe.header.track_id);
   const std::size_t size = stripe.data.size();
   if (chunk != nullptr && chunk->sealed_bytes.size() == size * data_stripe_count) {
-    thread_local Bytes parity;
     const std::uint8_t index = stripe.header.stripe_index;
-    if (index >= data_stripe_count) {
-      parity.resize(size);
-      encode_stripe(chunk->sealed_bytes, index, parity);
-    }
-    const std::uint8_t* expected =
-        index < data_stripe_count ? &chunk->sealed_bytes[index * size] : parity.data();
+    const std::uint8_t* expected = index < data_stripe_count ? &chunk->sealed_bytes[index * size]
+                                                             : get_parity(*chunk, index).data();
     if (std::memcmp(expected, stripe.data.data(), size) == 0) return chunk;
   }
   ++tally.corrupt_count;

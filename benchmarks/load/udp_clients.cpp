@@ -22,6 +22,28 @@ struct alignas(cmsghdr) ControlBuffer {
       bytes;
 };
 
+struct ReceiveBuffers {
+  struct Slot {
+    posix::SocketAddress source;
+    iovec vector;
+    ControlBuffer control;
+    std::array<std::uint8_t, 1 << 16> bytes;
+  };
+
+  ReceiveBuffers() {
+    for (std::size_t index = 0; index < batch_size; ++index) reset_message(index);
+  }
+  void reset_message(std::size_t index) {
+    Slot& slot = slots[index];
+    slot.vector = {slot.bytes.data(), slot.bytes.size()};
+    messages.at(index).msg_hdr = {&slot.source,  sizeof(slot.source), &slot.vector, 1,
+                                  &slot.control, sizeof(slot.control)};
+  }
+
+  std::vector<Slot> slots = std::vector<Slot>(batch_size);
+  std::array<mmsghdr, batch_size> messages{};
+};
+
 // Sends from one client's address.
 class ClientNetwork final : public Network {
  public:
@@ -59,6 +81,8 @@ class ClientSocket final : public Endpoint {
         first_ip_(first_ip),
         wire_meter_(options.wire_meter) {
     posix::set_socket_option(get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
+    // The kernel then computes no IPv4 identification.
+    posix::set_socket_option(get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
     posix::set_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, 4 << 20);
     posix::set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO,
                              options.has_receive_offload ? 1 : 0);
@@ -78,25 +102,14 @@ class ClientSocket final : public Endpoint {
   [[nodiscard]] int get_descriptor() const override { return descriptor_.get_value(); }
 
   TimePoint handle_readable(TimePoint now) override {
-    struct Slot {
-      posix::SocketAddress source;
-      iovec vector;
-      ControlBuffer control;
-      std::array<std::uint8_t, 1 << 16> bytes;
-    };
-    thread_local std::vector<Slot> slots(batch_size);
-    std::array<mmsghdr, batch_size> messages{};
-    for (std::size_t index = 0; index < batch_size; ++index) {
-      Slot& slot = slots[index];
-      slot.vector = {slot.bytes.data(), slot.bytes.size()};
-      messages.at(index).msg_hdr = {&slot.source,  sizeof(slot.source), &slot.vector, 1,
-                                    &slot.control, sizeof(slot.control)};
-    }
-    const int count = recvmmsg(get_descriptor(), messages.data(), batch_size, 0, nullptr);
+    thread_local ReceiveBuffers buffers;
+    const int count = recvmmsg(get_descriptor(), buffers.messages.data(), batch_size, 0, nullptr);
     for (int index = 0; index < count; ++index) {
-      deliver_buffer(now, messages.at(index).msg_hdr,
-                     posix::from_socket_address(slots[index].source, Transport::udp),
-                     ByteView{slots[index].bytes}.first(messages.at(index).msg_len));
+      mmsghdr& message = buffers.messages.at(index);
+      const ReceiveBuffers::Slot& slot = buffers.slots[index];
+      deliver_buffer(now, message.msg_hdr, posix::from_socket_address(slot.source, Transport::udp),
+                     ByteView{slot.bytes}.first(message.msg_len));
+      buffers.reset_message(index);
     }
     return next_timeout_;
   }

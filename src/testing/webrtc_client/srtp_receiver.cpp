@@ -1,12 +1,13 @@
 #include "testing/webrtc_client/srtp_receiver.h"
 
-#include <openssl/evp.h>
 #include <srtp2/srtp.h>
 
 #include <algorithm>
 #include <memory>
 
 #include "base/byte_writer.h"
+#include "base/node.h"
+#include "drivers/webrtc/gcm/aes_gcm.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
 
 namespace fogrelay::webrtc_client {
@@ -19,24 +20,25 @@ bool update_index(std::uint64_t& index, ByteView packet, webrtc::SrtpProfile pro
   return true;
 }
 
+// Sealing a ciphertext gives the plaintext, and sealing that gives the tag. Both together take less
+// time than loading the context that OpenSSL would keep for each connection.
 SrtpReceiver create_gcm_receiver(const webrtc::SrtpSessionKeys& keys) {
-  constexpr webrtc::SrtpProfile profile = webrtc::SrtpProfile::aes_gcm;
-  constexpr std::size_t tag_size = webrtc::get_tag_size(profile);
-  const std::shared_ptr<EVP_CIPHER_CTX> owner{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
-  EVP_DecryptInit_ex2(owner.get(), EVP_aes_128_gcm(), keys.cipher_key.data(), nullptr, nullptr);
-  return [owner, salt = keys.salt, index = std::uint64_t{0}](MutableByteView packet) mutable {
-    if (!update_index(index, packet, profile)) return false;
-    EVP_CIPHER_CTX* context = owner.get();
+  return [keys, index = std::uint64_t{0}](MutableByteView packet) mutable {
+    using webrtc::gcm_tag_size;
+    thread_local const std::unique_ptr<webrtc::GcmCipher> cipher = webrtc::create_fastest_cipher();
+    thread_local std::array<std::uint8_t, max_datagram_size> output;
+    if (packet.size() > output.size() || !update_index(index, packet, webrtc::SrtpProfile::aes_gcm))
+      return false;
+    const ByteView header = packet.first(webrtc::rtp_header_size);
     const MutableByteView payload =
-        packet.first(packet.size() - tag_size).subspan(webrtc::rtp_header_size);
-    int size = 0;
-    EVP_DecryptInit_ex2(context, nullptr, nullptr, webrtc::make_gcm_nonce(salt, index).data(),
-                        nullptr);
-    EVP_DecryptUpdate(context, nullptr, &size, packet.data(), webrtc::rtp_header_size);
-    EVP_DecryptUpdate(context, payload.data(), &size, payload.data(),
-                      static_cast<int>(payload.size()));
-    EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_size, packet.last(tag_size).data());
-    return EVP_DecryptFinal_ex(context, payload.data(), &size) == 1;
+        packet.first(packet.size() - gcm_tag_size).subspan(header.size());
+    const webrtc::SrtpSalt nonce = webrtc::make_gcm_nonce(keys.salt, index);
+    cipher->set_key(keys.cipher_key);
+    cipher->seal_message(nonce.data(), header, payload, output.data());
+    copy_bytes(ByteView{output}.first(payload.size()), payload.data());
+    cipher->seal_message(nonce.data(), header, payload, output.data());
+    return std::ranges::equal(packet.last(gcm_tag_size),
+                              ByteView{output}.subspan(payload.size(), gcm_tag_size));
   };
 }
 

@@ -1,11 +1,11 @@
 #include "testing/webrtc_client/webrtc_client.h"
 
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <stdexcept>
 
 #include "base/byte_writer.h"
-#include "drivers/webrtc/dtls_record.h"
 #include "drivers/webrtc/srtp_sender.h"
 #include "drivers/webrtc/stun.h"
 
@@ -20,6 +20,7 @@ constexpr std::uint8_t cookie_ack_type = 11;
 constexpr std::size_t sctp_header_size = 12;
 constexpr std::size_t init_size = 16;
 constexpr Duration init_retry_interval = 1s;
+constexpr int max_finished_count = 16;  // OpenSSL retransmits a flight at most 12 times.
 
 SSL_CTX* create_context() {
   SSL_CTX* context = SSL_CTX_new(DTLS_client_method());
@@ -40,7 +41,9 @@ Bytes write_ice_check(std::string_view username) {
 }
 
 Bytes write_sctp_packet(std::uint8_t chunk_type, std::uint8_t flags, ByteView value) {
-  Bytes packet(sctp_header_size);
+  Bytes packet;
+  packet.reserve(pad_to_word(sctp_header_size + 4 + value.size()));
+  packet.resize(sctp_header_size);
   append_integer<std::uint8_t>(packet, chunk_type);
   append_integer<std::uint8_t>(packet, flags);
   append_integer<std::uint16_t>(packet, 4 + value.size());
@@ -78,7 +81,7 @@ WebRtcClient::WebRtcClient(Network& network, const Address& server, const Option
 }
 
 std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
-  alignas(4) std::array<std::uint8_t, max_datagram_size> buffer{};
+  alignas(4) thread_local std::array<std::uint8_t, max_datagram_size> buffer;
   const int size = static_cast<int>(datagram.size());
   if (datagram[0] < 4) return std::nullopt;
   if (datagram[0] >= 128) {
@@ -92,14 +95,19 @@ std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
                                        .first(size - webrtc::get_tag_size(profile_))
                                        .subspan(webrtc::rtp_header_size));
   }
-  BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
   std::optional<ByteView> message;
-  while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
-    if (const auto* chunk = &buffer[sctp_header_size]; chunk[0] == 0) {  // DATA.
-      message_.assign(chunk + 16, chunk + read_big_endian<std::uint16_t>(chunk + 2));
-      message = message_;
+  if (cipher_) {
+    while (const auto record = webrtc::take_record(datagram)) {
+      const auto packet = record->type == webrtc::RecordType::application_data
+                              ? cipher_->open_record(*record)
+                              : std::nullopt;
+      if (packet && handle_sctp_packet(*packet)) message = message_;
     }
-    handle_sctp_chunk(buffer[sctp_header_size]);
+    return message;
+  }
+  BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
+  while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
+    if (handle_sctp_packet(buffer)) message = message_;
   }
   flush_records();
   if (!unprotect_packet_ && SSL_is_init_finished(dtls_.get()) != 0) start_association();
@@ -118,6 +126,14 @@ void WebRtcClient::retransmit_setup(TimePoint now) {
   }
 }
 
+bool WebRtcClient::handle_sctp_packet(ByteView packet) {
+  const std::uint8_t* chunk = &packet[sctp_header_size];
+  const bool is_data = chunk[0] == 0;
+  if (is_data) message_.assign(chunk + 16, chunk + read_big_endian<std::uint16_t>(chunk + 2));
+  handle_sctp_chunk(chunk[0]);
+  return is_data;
+}
+
 void WebRtcClient::handle_sctp_chunk(std::uint8_t type) {
   if (is_open_) return;
   if (type == init_type) send_sctp_packet(write_sctp_packet(init_ack_type, 0, Bytes(init_size)));
@@ -131,6 +147,7 @@ void WebRtcClient::send_datagram(ByteView datagram) {
 }
 
 void WebRtcClient::close_connection() {
+  if (cipher_) return send_record(webrtc::RecordType::alert, Bytes{1, 0});  // close_notify.
   SSL_shutdown(dtls_.get());
   flush_records();
 }
@@ -151,12 +168,56 @@ void WebRtcClient::start_association() {
   webrtc::SrtpMasterKey key;
   copy_bytes(ByteView{block}.subspan(key.key.size(), key.key.size()), key.key.data());
   copy_bytes(ByteView{block}.subspan(2 * key.key.size() + salt_size, salt_size), key.salt.data());
-  unprotect_packet_ = options_.uses_libsrtp ? create_libsrtp_receiver(profile_, key)
-                                            : create_fast_receiver(profile_, key);
+  unprotect_packet_ = options_.uses_independent_libraries ? create_libsrtp_receiver(profile_, key)
+                                                          : create_fast_receiver(profile_, key);
+  if (!options_.uses_independent_libraries) create_record_cipher();
   send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(init_size)));
 }
 
+// RFC 5246, section 6.3.
+void WebRtcClient::create_record_cipher() {
+  std::array<std::uint8_t, SSL_MAX_MASTER_KEY_LENGTH> secret{};
+  SSL_SESSION_get_master_key(SSL_get_session(dtls_.get()), secret.data(), secret.size());
+  std::array<std::uint8_t, SSL3_RANDOM_SIZE> random{};
+  Bytes seed;
+  append_bytes(seed, to_byte_view("key expansion"));
+  for (const auto get_random : {SSL_get_server_random, SSL_get_client_random}) {
+    get_random(dtls_.get(), random.data(), random.size());
+    append_bytes(seed, random);
+  }
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> context{
+      EVP_PKEY_CTX_new_id(EVP_PKEY_TLS1_PRF, nullptr), EVP_PKEY_CTX_free};
+  EVP_PKEY_derive_init(context.get());
+  EVP_PKEY_CTX_set_tls1_prf_md(context.get(), EVP_sha256());
+  EVP_PKEY_CTX_set1_tls1_prf_secret(context.get(), secret.data(), secret.size());
+  EVP_PKEY_CTX_add1_tls1_prf_seed(context.get(), seed.data(), static_cast<int>(seed.size()));
+  std::array<std::uint8_t, 2 * sizeof(webrtc::RecordKey)> block{};
+  std::size_t size = block.size();
+  if (EVP_PKEY_derive(context.get(), block.data(), &size) != 1)
+    throw std::runtime_error("cannot derive the DTLS record keys");
+  webrtc::RecordKey client;
+  webrtc::RecordKey server;
+  ByteView remainder = block;
+  for (const MutableByteView part : std::array<MutableByteView, 4>{
+           client.key, server.key, client.initialization_vector, server.initialization_vector}) {
+    copy_bytes(remainder.first(part.size()), part.data());
+    remainder = remainder.subspan(part.size());
+  }
+  cipher_.emplace(client, server);
+  // Skips the record numbers that OpenSSL may have used for repetitions of its Finished.
+  Bytes unused_records;
+  for (int count = 0; count < max_finished_count; ++count)
+    cipher_->seal_record(webrtc::RecordType::application_data, {}, unused_records);
+}
+
+void WebRtcClient::send_record(webrtc::RecordType type, ByteView plaintext) {
+  Bytes datagram;
+  cipher_->seal_record(type, plaintext, datagram);
+  network_.send(server_, datagram, {});
+}
+
 void WebRtcClient::send_sctp_packet(ByteView packet) {
+  if (cipher_) return send_record(webrtc::RecordType::application_data, packet);
   SSL_write(dtls_.get(), packet.data(), static_cast<int>(packet.size()));
   flush_records();
 }

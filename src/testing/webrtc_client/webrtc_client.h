@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/node.h"
+#include "drivers/webrtc/dtls_record.h"
 #include "testing/webrtc_client/srtp_receiver.h"
 #include "wire/rtp_payload.h"
 
@@ -28,9 +29,9 @@ class WebRtcClient {
     bool has_large_hello = true;
     // Of a DTLS flight, by the system's clock. It doubles with each retransmission.
     Duration first_retry_interval = 10min;
-    // libsrtp checks the driver independently, but takes ten times as long as the node's
-    // encryption, and serializes threads.
-    bool uses_libsrtp = true;
+    // libsrtp and OpenSSL's record layer check the driver independently, but take up to ten times
+    // as long as its own code, which otherwise replaces them after the handshake.
+    bool uses_independent_libraries = true;
     std::uint16_t stream_id = opus_payload_type;  // Or webrtc::data_channel_stream_id.
   };
 
@@ -57,12 +58,17 @@ class WebRtcClient {
   void handle_sctp_chunk(std::uint8_t type);
   void send_sctp_packet(ByteView packet);
   void flush_records();
+  void create_record_cipher();
+  void send_record(webrtc::RecordType type, ByteView plaintext);
+  // Returns true if it holds a message, which is then in message_.
+  [[nodiscard]] bool handle_sctp_packet(ByteView packet);
 
   Network& network_;
   Address server_;
   Options options_;
   std::optional<TimePoint> init_time_;
   std::shared_ptr<SSL> dtls_;
+  std::optional<webrtc::RecordCipher> cipher_;  // If it is set, dtls_ handles no records.
   webrtc::SrtpProfile profile_{};
   SrtpReceiver unprotect_packet_;  // Set once the handshake has ended.
   RtpPayloadDecoder decoder_;
