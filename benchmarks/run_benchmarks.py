@@ -138,6 +138,14 @@ class Runner:
     def run_match_day(self, benchmark: str, thread_count: int, **options: object) -> Figures:
         return self.run_site(4000, thread_count, 70, benchmark, 14, match_day=True, **options)
 
+    def run_request_steps(self, thread_count: int) -> Figures:
+        return self.run_match_day(
+            "requests",
+            thread_count,
+            repair_rates="1.5,18" if self.arguments.tiny else REPAIR_RATES,
+            seconds=min(3, self.arguments.seconds),
+        )
+
     def run_kickoff(self, join_rate: int) -> Figures:
         return self.run_load(
             "kickoff",
@@ -256,12 +264,8 @@ class Runner:
             "site_8_cores_half_cpu": lambda: self.run_site(4000, 8, benchmark="half_cpu"),
             "site_match_day": lambda: self.run_match_day("site", 6),
             "site_match_day_half_cpu": lambda: self.run_match_day("half_cpu", 6),
-            "site_requests": lambda: self.run_match_day(
-                "requests",
-                12,
-                repair_rates="1.5,18" if self.arguments.tiny else REPAIR_RATES,
-                seconds=min(3, self.arguments.seconds),
-            ),
+            "site_requests": lambda: self.run_request_steps(12),
+            "site_requests_6_cores": lambda: self.run_request_steps(6),
         }
         for name, case in sender_only_cases.items():
             receive_core_count = 4 if name.startswith("site") else 1

@@ -77,8 +77,9 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       continue;
     }
     if ((requested_mask & all_data_stripes_mask) == 0) continue;
-    const StripeMask mask = requested_mask & all_data_stripes_mask &
-                            ~context.queue.get_queued_mask(peer, {track->id, sequence});
+    const StripeMask mask =
+        requested_mask & all_data_stripes_mask &
+        ~context.queue.get_queued_mask(peer, {track->id, sequence}, requested_mask);
     // Stripes that were queued as catch-up take the priority of the repeated request.
     if (const StripeMask repeated_mask = requested_mask & all_data_stripes_mask & ~mask;
         repeated_mask != 0 && !request.is_catch_up &&

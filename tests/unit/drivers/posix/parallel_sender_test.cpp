@@ -75,6 +75,67 @@ TEST(ParallelSenderTest, ReportsATaskAsUnsentUntilAThreadHasRunIt) {
   EXPECT_GE(progress.time, release_time);
 }
 
+// The one thread is blocked, so only the caller can run the later tasks.
+class BackloggedSenderTest : public testing::Test {
+ protected:
+  BackloggedSenderTest() {
+    std::promise<void> start;
+    sender.queue_task(task_size, [&start, released = release.get_future().share()](Network&) {
+      start.set_value();
+      released.wait();
+    });
+    start.get_future().wait();
+    shard->start_reading(filter, nullptr);
+  }
+  ~BackloggedSenderTest() override {
+    shard->stop_reading();
+    release.set_value();
+  }
+
+  void queue_tasks(int task_count) {
+    for (; task_count > 0; --task_count)
+      sender.queue_task(task_size, [this](Network&) { ++run_count; });
+  }
+  void add_overdue_input() {
+    shard->filter_datagram({}, Bytes{1});
+    std::this_thread::sleep_for(3ms);
+  }
+
+  static constexpr std::size_t task_size = 100'000;
+  const UdpSocket source{Address::from_ipv4(0x7f000001, 0)};
+  SocketNetwork network{source};
+  NodeProxy filter{network};
+  std::promise<void> release;
+  std::atomic<int> run_count = 0;
+  std::optional<InputShard> shard;
+  ParallelSender sender{source,
+                        1,
+                        {[](std::uint8_t) { return true; },
+                         [this](const UdpSocket& socket) -> InputShard& {
+                           return shard.emplace(socket, nullptr, [] {});
+                         }}};
+};
+
+TEST_F(BackloggedSenderTest, CallerHelpsWhileNoInputWaits) {
+  queue_tasks(20);
+  EXPECT_GE(run_count, 4);
+}
+
+TEST_F(BackloggedSenderTest, CallerLeavesTheBacklogToTheThreadsWhileInputWaits) {
+  add_overdue_input();
+  const TimePoint start_time = get_monotonic_time();
+  queue_tasks(20);
+  if (get_monotonic_time() - start_time > 20ms) GTEST_SKIP() << "the host stalled this thread";
+  EXPECT_EQ(run_count, 0);
+  EXPECT_TRUE(sender.get_progress().is_backlogged);
+}
+
+TEST_F(BackloggedSenderTest, QueueIsBoundedWhileInputWaits) {
+  add_overdue_input();
+  queue_tasks(200);
+  EXPECT_GE(run_count, 100);
+}
+
 TEST(ParallelSenderTest, LeavesThePortAndAllItsDatagramsToTheNodesSocket) {
   const Address loopback = Address::from_ipv4(0x7f000001, 0);
   const UdpSocket socket{loopback};
