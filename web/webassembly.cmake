@@ -35,7 +35,7 @@ get_component_sources(player_sources base wire transport policy player wasm remu
                       cmaf)
 # These need OpenSSL or FFmpeg.
 list(FILTER player_sources EXCLUDE REGEX
-     "/(chunk_cipher|audio_transcoder|mp4_fragmenter|(ffmpeg|flv)/[a-z_]+)\\.cpp$")
+     "/(chunk_cipher|audio_transcoder|(ffmpeg|flv)/[a-z_]+)\\.cpp$")
 file(GLOB module_sources CONFIGURE_DEPENDS ${runtime_directory}/*.cpp
      ${source_directory}/apps/wasm_player/*.cpp ${source_directory}/media/cmaf_gateway/gateway.cpp
      ${source_directory}/media/cmaf_gateway/object_*.cpp

@@ -9,7 +9,7 @@ function(find_sources output)
   set(${output} ${paths} PARENT_SCOPE)
 endfunction()
 
-# local/mp4_fragmenter.cpp and the page's codec back end replace those that load FFmpeg.
+# The page's codec back end replaces the one that loads FFmpeg.
 find_sources(library_sources apps/library/common_calls.cpp apps/library/callback_output.cpp
              apps/library/local/*.cpp apps/wasm_player/codec_backend.cpp)
 find_sources(serving_sources drivers/http/http_message.cpp media/playback/hls/*.cpp
@@ -18,4 +18,4 @@ find_sources(serving_sources drivers/http/http_message.cpp media/playback/hls/*.
              media/cmaf_gateway/manifest_responder.cpp)
 find_sources(container_sources media/containers/*.cpp)
 list(FILTER container_sources EXCLUDE REGEX
-     "/(audio_transcoder|mp4_fragmenter|(ffmpeg|flv)/[a-z_]+)\\.cpp$")
+     "/(audio_transcoder|(ffmpeg|flv)/[a-z_]+)\\.cpp$")

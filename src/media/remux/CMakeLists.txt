@@ -1,2 +1,2 @@
-# Frame parsing and MP4 writing without FFmpeg, for the WebAssembly player.
+# The MP4 writer, and frame parsing without FFmpeg for the WebAssembly player and the library.
 add_fogrelay_library(remux fogrelay_containers)

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <bit>
+#include <stdexcept>
 
+#include "media/containers/h264/slice_header.h"
 #include "media/containers/ts/nal_unit.h"
+#include "media/containers/ts/sequence_parameters.h"
 #include "media/remux/ac3_frames.h"
 #include "media/remux/box_writer.h"
-#include "media/remux/picture_reader.h"
 
 namespace fogrelay::remux {
 namespace {
@@ -32,6 +33,13 @@ std::vector<ByteView> find_parameter_sets(const VideoTrack& track, unsigned type
   return units;
 }
 
+ByteView get_first_sps(const VideoTrack& track) {
+  const std::vector<ByteView> units = find_parameter_sets(
+      track, track.format.codec == Codec::h264 ? containers::h264_sps : containers::hevc_sps);
+  if (units.empty()) throw std::runtime_error("the video has no sequence parameter set");
+  return units.front();
+}
+
 // The profile, the constraints and the level.
 void copy_sps_fields(BoxWriter& writer, ByteView sps, std::size_t offset, std::size_t size) {
   Bytes bytes = containers::remove_emulation_prevention(sps);
@@ -39,10 +47,9 @@ void copy_sps_fields(BoxWriter& writer, ByteView sps, std::size_t offset, std::s
   writer.write_bytes(ByteView(bytes).last(size));
 }
 
-void write_pixel_format(BoxWriter& writer, const VideoTrack& track) {
-  const auto format = std::bit_cast<PixelFormat>(track.format.pixel_format);
-  for (const int value : {0xfc | format.chroma_format, 0xf8 | (format.luma_bit_depth - 8),
-                          0xf8 | (format.chroma_bit_depth - 8)}) {
+void write_pixel_format(BoxWriter& writer, const containers::PictureLayout& layout) {
+  for (const unsigned value : {0xfc | layout.chroma_format, 0xf8 | (layout.luma_bit_depth - 8),
+                               0xf8 | (layout.chroma_bit_depth - 8)}) {
     writer.write_integers({static_cast<std::uint8_t>(value)});
   }
 }
@@ -55,15 +62,16 @@ void write_parameter_sets(BoxWriter& writer, const std::vector<ByteView>& units,
 
 // ISO/IEC 14496-15, section 5.3.3.1. Each NAL unit of a sample has a 4-byte size.
 void write_h264_configuration(BoxWriter& writer, const VideoTrack& track) {
-  const std::vector<ByteView> sps_units = find_parameter_sets(track, containers::h264_sps);
+  const ByteView sps = get_first_sps(track);
+  const containers::PictureLayout layout = containers::parse_h264_sps(sps).layout;
   writer.open_box("avcC");
   writer.write_integers<std::uint8_t>({1});
-  copy_sps_fields(writer, sps_units.at(0), 1, 3);
+  copy_sps_fields(writer, sps, 1, 3);
   writer.write_integers<std::uint8_t>({0xff});
-  write_parameter_sets(writer, sps_units, 0xe0);
+  write_parameter_sets(writer, find_parameter_sets(track, containers::h264_sps), 0xe0);
   write_parameter_sets(writer, find_parameter_sets(track, containers::h264_pps));
-  if (constexpr int high_profile = 100; track.format.profile >= high_profile) {
-    write_pixel_format(writer, track);
+  if (constexpr unsigned high_profile = 100; layout.profile >= high_profile) {
+    write_pixel_format(writer, layout);
     write_parameter_sets(writer, {});
   }
   writer.close_box();
@@ -72,11 +80,12 @@ void write_h264_configuration(BoxWriter& writer, const VideoTrack& track) {
 // ISO/IEC 14496-15, section 8.3.3.1.
 void write_hevc_configuration(BoxWriter& writer, const VideoTrack& track) {
   using containers::hevc_sps;
+  const ByteView sps = get_first_sps(track);
   writer.open_box("hvcC");
   writer.write_integers<std::uint8_t>({1});
-  copy_sps_fields(writer, find_parameter_sets(track, hevc_sps).at(0), 3, 12);
+  copy_sps_fields(writer, sps, 3, 12);
   writer.write_integers<std::uint8_t>({0xf0, 0, 0xfc});  // Segmentation and parallelism: unknown.
-  write_pixel_format(writer, track);
+  write_pixel_format(writer, containers::parse_hevc_sps(sps).layout);
   writer.write_integers<std::uint8_t>({0, 0, 3, 3});  // No frame rate, 4-byte sizes, 3 arrays.
   for (const unsigned type : {hevc_sps - 1, hevc_sps, hevc_sps + 1}) {
     writer.write_integers<std::uint8_t>({static_cast<std::uint8_t>(0x80 | type), 0});

@@ -8,7 +8,7 @@ namespace fogrelay::remux {
 // Returns its entry in the `codecs` parameter (RFC 6381).
 [[nodiscard]] std::string format_audio_codec(const containers::AudioConfig& config);
 
-// `video` must be H.264 or HEVC, with a format from PictureReader.
+// `video` must be H.264 or HEVC.
 [[nodiscard]] Bytes write_mp4_initialization(const std::optional<containers::VideoTrack>& video,
                                              const std::optional<containers::AudioConfig>& audio);
 

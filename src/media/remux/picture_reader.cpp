@@ -1,7 +1,5 @@
 #include "media/remux/picture_reader.h"
 
-#include <bit>
-
 #include "media/containers/ts/nal_unit.h"
 #include "media/containers/ts/sequence_parameters.h"
 #include "media/containers/ts/video_headers.h"
@@ -31,10 +29,8 @@ containers::ParsedFrame PictureReader::read_picture(ByteView access_unit) {
     format_.width = static_cast<std::uint16_t>(layout.width);
     format_.height = static_cast<std::uint16_t>(layout.height);
     format_.profile = static_cast<int>(layout.profile);
-    format_.pixel_format =
-        std::bit_cast<int>(PixelFormat{static_cast<std::uint16_t>(layout.chroma_format),
-                                       static_cast<std::uint8_t>(layout.luma_bit_depth),
-                                       static_cast<std::uint8_t>(layout.chroma_bit_depth)});
+    format_.pixel_format = static_cast<int>(layout.chroma_format << 16 |
+                                            layout.luma_bit_depth << 8 | layout.chroma_bit_depth);
     update_order_count(*header);
   }
   return {.bytes = access_unit,

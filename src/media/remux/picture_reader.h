@@ -6,13 +6,6 @@
 
 namespace fogrelay::remux {
 
-// The content of VideoFormat::pixel_format in this component. Convert with std::bit_cast.
-struct PixelFormat {
-  std::uint16_t chroma_format;
-  std::uint8_t luma_bit_depth;
-  std::uint8_t chroma_bit_depth;
-};
-
 class PictureReader {
  public:
   explicit PictureReader(containers::Codec codec) : format_{.codec = codec} {}

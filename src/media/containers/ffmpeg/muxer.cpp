@@ -55,10 +55,6 @@ void Muxer::write_packet(int stream_index, AVPacket& packet, AVRational time_bas
   check_ffmpeg_result(get_ffmpeg().av_write_frame(context_.get(), &packet), "muxing a frame");
 }
 
-void Muxer::flush_packets() {
-  check_ffmpeg_result(get_ffmpeg().av_write_frame(context_.get(), nullptr), "flushing a muxer");
-}
-
 Bytes Muxer::take_output() {
   get_ffmpeg().avio_flush(context_->pb);
   return std::exchange(output_, {});

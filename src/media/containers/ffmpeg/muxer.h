@@ -18,8 +18,6 @@ class Muxer {
 
   // Converts the timestamps of `packet` from `time_base`. They must increase within a stream.
   void write_packet(int stream_index, AVPacket& packet, AVRational time_base);
-  // Writes what the muxer has buffered. For fragmented MP4, that is one fragment.
-  void flush_packets();
   [[nodiscard]] Bytes take_output();
 
  private:

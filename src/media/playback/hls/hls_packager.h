@@ -1,11 +1,11 @@
 // Packages normalized frames into the parts and segments of an HLS playlist.
 #pragma once
 
-#include "media/containers/mp4/mp4_fragmenter.h"
 #include "media/containers/timeline/strict_decoder_filter.h"
 #include "media/playback/hls/hls_playlist.h"
 #include "media/playback/hls/multivariant_playlist.h"
 #include "media/playback/hls/segment_grid.h"
+#include "media/remux/mp4_fragmenter.h"
 
 namespace fogrelay::playback {
 
@@ -32,7 +32,7 @@ class HlsPackager final : public containers::FrameSink {
   };
 
   struct RenditionWriter {
-    containers::Mp4Fragmenter fragmenter;
+    remux::Mp4Fragmenter fragmenter;
     std::vector<RenditionName> names;
   };
 

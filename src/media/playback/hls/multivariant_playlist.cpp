@@ -33,9 +33,9 @@ std::string format_variant(const Variant& variant, std::string_view group_suffix
   const Presentation& presentation = *variant.presentation;
   const containers::TrackSet& tracks = presentation.tracks;
   std::string text;
-  std::string attributes = fmt::format(R"(BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS="{}")",
-                                       variant.peak_bits_per_second, variant.mean_bits_per_second,
-                                       containers::Mp4Fragmenter(tracks, {}).format_codecs());
+  std::string attributes =
+      fmt::format(R"(BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS="{}")", variant.peak_bits_per_second,
+                  variant.mean_bits_per_second, remux::Mp4Fragmenter(tracks, {}).format_codecs());
   RenditionName rendition = main_rendition;
   if (tracks.video) {
     attributes += fmt::format(",FRAME-RATE={:.3f},RESOLUTION={}x{}", variant.frame_rate,
@@ -73,8 +73,8 @@ void Presentation::set_tracks(const containers::TrackSet& new_tracks) {
   max_audio_track_count = std::max(max_audio_track_count, tracks.audio.size());
 }
 
-std::map<RenditionName, containers::TrackSelection> Presentation::list_renditions() const {
-  std::map<RenditionName, containers::TrackSelection> renditions{{main_rendition, {}}};
+std::map<RenditionName, remux::TrackSelection> Presentation::list_renditions() const {
+  std::map<RenditionName, remux::TrackSelection> renditions{{main_rendition, {}}};
   if (max_audio_track_count <= 1) {
     return renditions;
   }
@@ -89,7 +89,7 @@ std::map<RenditionName, containers::TrackSelection> Presentation::list_rendition
   return renditions;
 }
 
-std::map<RenditionName, containers::TrackSelection> Presentation::list_current_renditions() const {
+std::map<RenditionName, remux::TrackSelection> Presentation::list_current_renditions() const {
   return Presentation{tracks, tracks.audio.size()}.list_renditions();
 }
 

@@ -1,8 +1,8 @@
 // The renditions of a stream, and the playlist that lists them.
 #pragma once
 
-#include "media/containers/mp4/mp4_fragmenter.h"
 #include "media/playback/hls/hls_playlist.h"
+#include "media/remux/mp4_fragmenter.h"
 
 namespace fogrelay::playback {
 
@@ -10,9 +10,9 @@ namespace fogrelay::playback {
 // tracks, the video and each audio track also have a rendition of their own.
 struct Presentation {
   void set_tracks(const containers::TrackSet& new_tracks);
-  [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_renditions() const;
+  [[nodiscard]] std::map<RenditionName, remux::TrackSelection> list_renditions() const;
   // Omits those that only earlier tracks have needed.
-  [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_current_renditions() const;
+  [[nodiscard]] std::map<RenditionName, remux::TrackSelection> list_current_renditions() const;
   // The name that playlists give to the rendition of tracks.audio[index].
   [[nodiscard]] RenditionName get_listed_audio_rendition(std::size_t index) const;
 

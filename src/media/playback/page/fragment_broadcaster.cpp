@@ -91,7 +91,7 @@ void FragmentBroadcaster::send_groups(Reader& reader,
 Bytes FragmentBroadcaster::write_groups(Reader& reader,
                                         std::span<containers::FrameGroup> groups) const {
   const bool has_video = tracks_.video && containers::has_nal_units(tracks_.video->format.codec);
-  const containers::Mp4Fragmenter fragmenter(
+  const remux::Mp4Fragmenter fragmenter(
       tracks_, {.has_video = has_video,
                 .audio_index = reader.audio_index < tracks_.audio.size() ? reader.audio_index : 0});
   Bytes output;

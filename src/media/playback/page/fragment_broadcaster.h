@@ -2,8 +2,8 @@
 #pragma once
 
 #include "drivers/http/http_server.h"
-#include "media/containers/mp4/mp4_fragmenter.h"
 #include "media/containers/timeline/strict_decoder_filter.h"
+#include "media/remux/mp4_fragmenter.h"
 
 namespace fogrelay::playback {
 

@@ -3,9 +3,7 @@
 
 #include "media/containers/timeline/frame_sink.h"
 
-namespace fogrelay::containers {
-
-class Muxer;
+namespace fogrelay::remux {
 
 // A selected track that the TrackSet lacks is ignored.
 struct TrackSelection {
@@ -13,28 +11,24 @@ struct TrackSelection {
   std::optional<std::size_t> audio_index = 0;
 };
 
-// Fragments do not depend on each other, so a reader can start at any keyframe. The write methods
-// throw std::runtime_error on failure.
+// Fragments do not depend on each other, so a reader can start at any keyframe.
 class Mp4Fragmenter {
  public:
   // Selected video must be H.264 or HEVC.
-  Mp4Fragmenter(const TrackSet& tracks, TrackSelection selection);
+  Mp4Fragmenter(const containers::TrackSet& tracks, TrackSelection selection);
 
+  // Throws std::runtime_error if the video has no sequence parameter set.
   [[nodiscard]] Bytes write_initialization() const;
   // `fragment_index` must increase for a reader. Returns no bytes if no frame is selected.
-  [[nodiscard]] Bytes write_fragment(std::span<const FrameGroup> groups,
+  [[nodiscard]] Bytes write_fragment(std::span<const containers::FrameGroup> groups,
                                      std::uint64_t fragment_index) const;
   // The value of the `codecs` parameter (RFC 6381), such as "avc1.64001f,mp4a.40.2".
   [[nodiscard]] std::string format_codecs() const;
 
  private:
-  [[nodiscard]] std::unique_ptr<Muxer> create_muxer(std::uint64_t fragment_index) const;
-
-  std::optional<VideoTrack> video_;
-  std::optional<AudioTrack> audio_;
+  std::optional<containers::VideoTrack> video_;
+  std::optional<containers::AudioTrack> audio_;
   std::size_t audio_index_ = 0;
-  // A client can keep the tracks of an earlier period, so audio never takes the id of absent video.
-  int first_track_id_;
 };
 
-}  // namespace fogrelay::containers
+}  // namespace fogrelay::remux

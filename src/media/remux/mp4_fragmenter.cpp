@@ -1,5 +1,4 @@
-// Defines Mp4Fragmenter with the page's MP4 writer, because the library has no FFmpeg.
-#include "media/containers/mp4/mp4_fragmenter.h"
+#include "media/remux/mp4_fragmenter.h"
 
 #include <fmt/format.h>
 
@@ -7,23 +6,23 @@
 #include "media/remux/mp4_fragment.h"
 #include "media/remux/mp4_initialization.h"
 
-namespace fogrelay::containers {
+namespace fogrelay::remux {
 
-Mp4Fragmenter::Mp4Fragmenter(const TrackSet& tracks, TrackSelection selection)
+using containers::FrameGroup;
+
+Mp4Fragmenter::Mp4Fragmenter(const containers::TrackSet& tracks, TrackSelection selection)
     : video_(selection.has_video ? tracks.video : std::nullopt),
-      audio_index_(selection.audio_index.value_or(tracks.audio.size())),
-      first_track_id_(video_ ? remux::mp4_video_track_id : remux::mp4_audio_track_id) {
+      audio_index_(selection.audio_index.value_or(tracks.audio.size())) {
   if (audio_index_ < tracks.audio.size()) audio_ = tracks.audio[audio_index_];
 }
 
 Bytes Mp4Fragmenter::write_initialization() const {
-  return remux::write_mp4_initialization(video_,
-                                         audio_ ? std::optional{audio_->config} : std::nullopt);
+  return write_mp4_initialization(video_, audio_ ? std::optional{audio_->config} : std::nullopt);
 }
 
 Bytes Mp4Fragmenter::write_fragment(std::span<const FrameGroup> groups,
                                     std::uint64_t fragment_index) const {
-  remux::Mp4Fragment fragment;
+  Mp4Fragment fragment;
   for (auto group = groups.begin(); group != groups.end(); ++group) {
     if (video_ && !group->video.bytes.empty()) {
       // The samples of a fragment are contiguous, so a frame lasts until the next picture.
@@ -33,13 +32,13 @@ Bytes Mp4Fragmenter::write_fragment(std::span<const FrameGroup> groups,
       if (next == group + 1 || next == groups.end()) {
         fragment.add_video_frame(group->video);
       } else {
-        VideoFrame frame = group->video;
+        containers::VideoFrame frame = group->video;
         frame.duration = next->video.dts - frame.dts;
         fragment.add_video_frame(frame);
       }
     }
     if (!audio_) continue;
-    for (const AudioFrame& frame : group->audio.at(audio_index_))
+    for (const containers::AudioFrame& frame : group->audio.at(audio_index_))
       fragment.add_audio_frame(frame, audio_->config.get_frame_sample_count());
   }
   return fragment.is_empty() ? Bytes{}
@@ -48,9 +47,10 @@ Bytes Mp4Fragmenter::write_fragment(std::span<const FrameGroup> groups,
 
 std::string Mp4Fragmenter::format_codecs() const {
   std::vector<std::string> codecs;
-  if (video_) codecs.push_back(format_video_codec(video_->format.codec, video_->parameter_sets));
-  if (audio_) codecs.push_back(remux::format_audio_codec(audio_->config));
+  if (video_)
+    codecs.push_back(containers::format_video_codec(video_->format.codec, video_->parameter_sets));
+  if (audio_) codecs.push_back(format_audio_codec(audio_->config));
   return fmt::to_string(fmt::join(codecs, ","));
 }
 
-}  // namespace fogrelay::containers
+}  // namespace fogrelay::remux
