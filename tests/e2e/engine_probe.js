@@ -10,12 +10,10 @@ addEventListener("unhandledrejection", (event) => errors.push(String(event.reaso
 const parameters = new URLSearchParams(location.search);
 for (const name of parameters.getAll("omit")) delete window[name];
 
-// For a measurement of the CPU time without decoding.
-const recordsMedia = !parameters.has("paused");
-if (!recordsMedia) {
-  HTMLMediaElement.prototype.play = async () => {};
-  addEventListener("load", () => (document.querySelector("video").controls = false));
-}
+// For a measurement of the CPU time.
+const recordsMedia = !parameters.has("paused") && !parameters.has("playing");
+if (parameters.has("paused")) HTMLMediaElement.prototype.play = async () => {};
+if (!recordsMedia) addEventListener("load", () => (document.querySelector("video").controls = false));
 const { appendBuffer } = SourceBuffer.prototype;
 SourceBuffer.prototype.appendBuffer = function (bytes) {
   if (recordsMedia) segments.push(bytes.slice());

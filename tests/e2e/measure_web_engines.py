@@ -1,7 +1,8 @@
 """Compares the page's CPU time with that of hls.js in low-latency mode. It needs root.
 
 Both run side by side, each in an engine of its own, on the match clock. Their videos are paused,
-so the engines receive and buffer the stream, and decode nothing.
+so the engines receive and buffer the stream, and decode nothing. With --playing, both play, and
+the threads that decode and composite are not counted.
 """
 
 import argparse
@@ -19,12 +20,14 @@ from processes import FOGRELAY
 from web_engines import ENGINE_COMMANDS, PROBE_PATH, EngineViewer, SiteHandler, write_probed_site
 
 HLS_ADDRESS = "127.0.0.1:8090"  # In the servers' namespace.
+MEDIA_THREADS = r"^gpu|^audio|/(av:|Media|Audio|Compositor|VideoFrameComp)"
 HLS_PAGE = f"""<!doctype html><script src="{PROBE_PATH.name}"></script><video muted></video>
 <script type="module">
 import Hls from "./hls.js";
 const hls = new Hls({{ lowLatencyMode: true, maxBufferLength: 600, maxBufferSize: 1e9 }});
 hls.loadSource("hls/media.m3u8");
 hls.attachMedia(document.querySelector("video"));
+document.querySelector("video").play();
 </script>"""
 
 
@@ -63,12 +66,14 @@ def read_thread_seconds(root_pid):
     return seconds
 
 
-def print_usage(viewers, duration_s):
+def print_usage(viewers, duration_s, is_playing):
     starts = {name: read_thread_seconds(viewer.process.pid) for name, viewer in viewers.items()}
     start_ends = {name: viewer.get_report()["bufferedEnd"] for name, viewer in viewers.items()}
     time.sleep(duration_s)
     for name, viewer in viewers.items():
         seconds = read_thread_seconds(viewer.process.pid) - starts[name]
+        if is_playing:
+            seconds -= {key: value for key, value in seconds.items() if re.search(MEDIA_THREADS, key)}
         assert viewer.get_report()["bufferedEnd"] - start_ends[name] > duration_s - 4, name
         threads = [f"{key} {value / duration_s:.1%}" for key, value in seconds.most_common(8)]
         print(f"{name}: {seconds.total() / duration_s:.1%} of a core; {', '.join(threads)}")
@@ -81,7 +86,9 @@ def main():
     parser.add_argument(
         "--query", action="append", help="a variant of the page; see engine_probe.js"
     )
+    parser.add_argument("--playing", action="store_true")
     arguments = parser.parse_args()
+    mode = "playing" if arguments.playing else "paused"
     with start_servers() as (internet, cluster), contextlib.ExitStack() as stack:
         start_reachable_fog_nodes(internet, cluster, "port_restricted")
         options = [
@@ -92,7 +99,7 @@ def main():
         ]
         process = cluster.pool.start_process("hls", [*internet.prefix, FOGRELAY, "play", *options])
         wait_for_log(process, "Admitted")
-        pages = ["hls.html?paused", *(f"?paused&{query}" for query in arguments.query or [""])]
+        pages = [f"hls.html?{mode}", *(f"?{mode}&{query}" for query in arguments.query or [""])]
         viewers = {}
         for index, page in enumerate(pages):
             site = write_probed_site(cluster, cluster.directory / f"site-{index}")
@@ -104,7 +111,7 @@ def main():
             viewers[page].wait_for_fog_delivery()
         time.sleep(15)  # The engines finish their start, and optimize the hot code.
         for _ in range(3):
-            print_usage(viewers, arguments.duration_s)
+            print_usage(viewers, arguments.duration_s, arguments.playing)
 
 
 if __name__ == "__main__":

@@ -36,8 +36,9 @@ void ClientLoop::run_node(Node& node, Duration task_interval,
     const bool defers_input = DatagramSocket::has_arrival_times && should_defer_input(node, now_);
     socket_.set_watched(!defers_input);
     const TimePoint wake_time = std::clamp(node.get_next_timeout(), now_, task_time);
-    context_.run_one_for(wake_time - get_monotonic_time());
-    context_.poll();
+    const Duration timeout = wake_time - get_monotonic_time();
+    // A wait that has timed out leaves no handler to poll for. Without a timeout it runs none.
+    if (timeout <= 0us || context_.run_one_for(timeout) > 0) context_.poll();
     const bool has_called_node = now_ != sleep_time;
     const bool was_paused = advance_time();
     receive_datagrams(defers_input && !has_called_node && !was_paused ? std::optional{sleep_time}

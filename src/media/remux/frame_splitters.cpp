@@ -19,12 +19,11 @@ class AccessUnitSplitter final : public containers::FrameSplitter {
   void split_frames(Bytes& bytes, const FrameHandler& handle_frame) override {
     containers::append_bytes(buffer_, bytes);
     for (; scan_offset_ + unit_prefix_size < buffer_.size(); ++scan_offset_) {
-      if (buffer_[scan_offset_] > 1) {
-        scan_offset_ += 2;
-      } else if (buffer_[scan_offset_] == 1 && buffer_[scan_offset_ - 1] == 0 &&
-                 buffer_[scan_offset_ - 2] == 0 &&
-                 starts_access_unit(
-                     ByteView(buffer_).subspan(scan_offset_ + 1, unit_prefix_size))) {
+      const ByteView searched = ByteView(buffer_).first(buffer_.size() - unit_prefix_size);
+      scan_offset_ = std::min(to_string_view(searched).find('\1', scan_offset_), searched.size());
+      if (scan_offset_ == searched.size()) break;
+      if (buffer_[scan_offset_ - 1] == 0 && buffer_[scan_offset_ - 2] == 0 &&
+          starts_access_unit(ByteView(buffer_).subspan(scan_offset_ + 1, unit_prefix_size))) {
         const std::size_t size = scan_offset_ - (buffer_[scan_offset_ - 3] == 0 ? 3 : 2);
         frame_offset_ += static_cast<std::int64_t>(size);
         handle_frame(picture_reader_.read_picture(ByteView(buffer_).first(size)), frame_offset_);

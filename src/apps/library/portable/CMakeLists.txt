@@ -24,13 +24,9 @@ add_compile_definitions("MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
 add_library(dependencies OBJECT ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
             ${runtime_directory}/erasure_kernel.cpp
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/aes.c
-            ${DEPENDENCY_DIRECTORY}/mbedtls/library/aesni.c
             ${DEPENDENCY_DIRECTORY}/mbedtls/library/platform_util.c)
 target_include_directories(dependencies PRIVATE ${DEPENDENCY_DIRECTORY}/libisal/include)
 target_compile_options(dependencies PRIVATE -O2 -w)
-if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
-  target_compile_definitions(dependencies PRIVATE MBEDTLS_HAVE_ASM MBEDTLS_AESNI_C)
-endif()
 
 find_sources(player_sources base/*.cpp wire/*.cpp transport/*.cpp policy/*.cpp roles/player/*.cpp
              drivers/portable/*.cpp drivers/wasm/cluster_description.cpp media/cmaf/*.cpp
@@ -46,9 +42,14 @@ endif()
 target_compile_options(fogrelay PRIVATE -Os -Wno-narrowing -Wno-psabi)
 # Only what runs for each packet or byte is optimized for speed.
 find_sources(hot_sources wire/coding/*.cpp wire/stripe_packet.cpp media/remux/frame_splitters.cpp
-             media/remux/mp4_fragment.cpp media/containers/ts/*.cpp roles/player/chunks/*.cpp)
+             media/remux/mp4_fragment.cpp media/containers/ts/*.cpp roles/player/chunks/*.cpp
+             drivers/portable/cipher_instructions.cpp)
 set_source_files_properties(${hot_sources} PROPERTIES COMPILE_OPTIONS -O2 SKIP_PRECOMPILE_HEADERS ON)
 set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -include${runtime_directory}/prelude.h)
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "aarch64" AND NOT APPLE)  # The file tests the processor first.
+  set_property(SOURCE ${source_directory}/drivers/portable/cipher_instructions.cpp APPEND
+               PROPERTY COMPILE_OPTIONS -march=armv8-a+crypto)
+endif()
 target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO
                            "FMT_STATIC_THOUSANDS_SEPARATOR=','")
 find_package(Threads REQUIRED)

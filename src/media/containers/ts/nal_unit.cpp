@@ -32,14 +32,15 @@ void append_nal_unit(Bytes& output, ByteView unit) {
 }
 
 Bytes remove_emulation_prevention(ByteView bytes) {
+  constexpr std::string_view escape{"\0\0\3", 3};
   Bytes output;
-  std::size_t zero_count = 0;
-  for (const std::uint8_t byte : bytes) {
-    if (zero_count < 2 || byte != 3) {
-      output.push_back(byte);
-    }
-    zero_count = byte == 0 ? zero_count + 1 : 0;
+  output.reserve(bytes.size());
+  for (std::size_t offset = 0;
+       (offset = to_string_view(bytes).find(escape)) != std::string_view::npos;) {
+    append_bytes(output, bytes.first(offset + escape.size() - 1));
+    bytes = bytes.subspan(offset + escape.size());
   }
+  append_bytes(output, bytes);
   return output;
 }
 
