@@ -35,6 +35,10 @@ The first measurements gave 1.0 to 3.3%, less than the packet headers: on loopba
 segmentation offload batch. Without offload, DASH has 4.2% and HLS 5.0 to 5.6%. Delivery from fog nodes, whose extra parity
 stripes add to that, was not measured.
 
+Later runs gave HLS up to 6.8%, and we suspected the playlists. The measurement was wrong. It started both counts at the end of a segment, when
+that segment's last part, 2% of the run's bytes, had been uploaded but not always sent. It now starts after that part has arrived, and counts
+only whole parts. In six pairs of simultaneous runs, the old script gave 4.8 to 6.8%, and the new one 4.7 to 4.8%. The product is unchanged.
+
 ## Shaka Player with HLS
 
 It requested the URL `undefined`, and the gateway was the first suspect. It does the same directly from the source, while

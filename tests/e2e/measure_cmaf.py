@@ -9,9 +9,21 @@ import time
 from pathlib import Path
 
 from cluster import Cluster
-from cmaf_sources import Gateway, Source
+from cmaf_sources import PART_COUNT, Gateway, Source, list_part_ends
 from processes import ProcessPool, run_command
 from stream_checks import get_percentile
+
+
+def count_published_bytes(source, is_dash, end_time):
+    """The segments' bytes that an origin could pull by `end_time`. HLS publishes whole parts."""
+    size = 0
+    for path, uploads in list(source.upload_times.items()):
+        if not path.endswith(".m4s"):
+            continue
+        offset = max((end for end, upload_time in uploads if upload_time < end_time), default=0)
+        ends = [offset] if is_dash else list_part_ends(source.objects[path], path.split("/")[2])
+        size += max((end for end in ends if end <= offset), default=0)
+    return size
 
 
 def measure_stream(pool, manifest):
@@ -21,14 +33,17 @@ def measure_stream(pool, manifest):
     gateway = Gateway(Cluster(pool, pool.directory / "cluster", arguments))
     port = re.search(rf":(\d+) .*pid={gateway.process.pid},", run_command("ss", "-uanp").stdout)[1]
     first = source.get_latest_number("/hls/video0/{}.m4s") + 2
+    is_dash = manifest.endswith(".mpd")
     source.wait_for_object(f"/hls/video0/{first - 1}.m4s")
+    if not is_dash:  # The segment's last part, 2% of the run's bytes, may still be on its way.
+        gateway.read_object(f"/hls/video0/{first - 1}.{PART_COUNT - 1}.m4s")
     chain = f"chain input {{ type filter hook input priority 0; udp dport {port} counter; }}"
     run_command("nft", f"table inet cmaf {{ {chain}; }}")
     start_time, delays = time.time(), []
     for path in map("/hls/video0/{}.m4s".format, range(first, first + 8)):
         index = offset = 0
-        parts = [path.replace(".m4s", f".{part}.m4s") for part in range(6)]
-        for part_index, name in enumerate([path] if manifest.endswith(".mpd") else parts):
+        parts = [path.replace(".m4s", f".{part}.m4s") for part in range(PART_COUNT)]
+        for part_index, name in enumerate([path] if is_dash else parts):
             if name != path:
                 query = f"_HLS_msn={Path(path).stem}&_HLS_part={part_index}"
                 gateway.read_object(f"/hls/video0/live.m3u8?{query}")
@@ -42,12 +57,8 @@ def measure_stream(pool, manifest):
     source.processes[0].kill()  # So that both counts end at the same byte.
     time.sleep(0.3)
     wire_size = int(re.search(r"bytes (\d+)", run_command("nft", "list ruleset").stdout)[1])
-    media_size = sum(
-        uploads[-1][0]
-        - max((end for end, upload_time in uploads if upload_time < start_time), default=0)
-        for path, uploads in list(source.upload_times.items())
-        if path.endswith(".m4s")
-    )
+    media_size = count_published_bytes(source, is_dash, time.time())
+    media_size -= count_published_bytes(source, is_dash, start_time)
     print(
         f"{manifest}: {media_size / 125 / (time.time() - start_time):.0f} kbit/s,",
         f"overhead {wire_size / media_size - 1:.1%}, delay of a frame",
