@@ -56,7 +56,8 @@ none, so its cause is unknown. The players logged 0 to 9 skips in a run, which t
 `test_operators_limit_lowers_the_rendition_in_an_outage` waited for the highest rendition after `destroy()`, and failed with Shaka Player in about half of
 the runs. We suspected that the loader left its limit behind. It never did: adaptation was on and `maxBandwidth` was infinite in every run. Shaka Player
 measures parts that arrive at the live rate, so its own estimate can stay near the rate that it plays. The test now asserts the restored
-configuration for Shaka Player, which is all that the loader controls, and still waits for the switch with hls.js.
+configuration for Shaka Player, which is all that the loader controls, and still waits for the switch with hls.js. A second model reviewed that as equally
+strict, and added a check that the limit is set before `destroy()`, because the same low estimate could explain the switch down.
 
 ## Not done
 

@@ -101,12 +101,15 @@ def test_operators_limit_lowers_the_rendition_in_an_outage(internet, player):
         viewer.wait_for_video("video0")
         kill_servers(broadcast.cluster)
         viewer.wait_for_video("video1")
+        abr = "window.player.getConfiguration().abr"
+        if player != "hlsjs":
+            limit_script = f"return {abr}.restrictions.maxBandwidth === 800000"
+            wait_until(lambda: viewer.execute_script(limit_script), "the operator's limit")
         viewer.execute_script("window.gateway.destroy()")
         if player == "hlsjs":
             viewer.wait_for_video("video0")
         else:
             # Shaka Player's own estimate on a live stream can stay below the highest rendition.
-            abr = "window.player.getConfiguration().abr"
             assert viewer.execute_script(f"return {abr}.enabled")
             assert viewer.execute_script(f"return {abr}.restrictions.maxBandwidth === Infinity")
 
