@@ -43,8 +43,8 @@ it needs an answer and the combined lookup has taken 300 ms, and only for famili
 
 A captive portal's address was kept for 30 s. `getaddrinfo` hides the TTL, and distrusting private addresses would be a guess.
 The event loop knows that nothing answers, so it shares a `SilenceMonitor` with the resolver, which then asks every 2 s.
-Playback starts 5.9 s after the sign-in, instead of 31 s. Correct DNS gives 1.2 s; the rest is mostly the site selector, which
-polls the resolver every 2 s, once to start a lookup and once to read it.
+Playback then started 5.9 s after the sign-in, instead of 31 s, where correct DNS gives 1.2 s. The site selector polled the resolver
+every 2 s, once to start a lookup and once to read it. While servers fail it now polls every 200 ms, and playback starts after 2.5 s.
 
 ### The C library
 
@@ -82,6 +82,12 @@ share of 0.95.
 The first attempt used port 9, and Chromium silently formed no pair. It also gathers no candidate at all on a Linux device without any IPv4
 address: its log says that the mDNS responder failed to start, and gathering works once mDNS is disabled or the device has an unrouted IPv4
 address. The page can do neither. That case and Firefox have tests that are expected to fail.
+
+One trial found a way for Chromium. With a STUN server in the connection's configuration, it gathers a server-reflexive candidate, which needs no mDNS. It then
+connected to an edge, and revealed the prefix. It is not built, for two reasons. Chromium's request has 20 bytes and the shortest useful response 32, so an edge
+would break the rule that no reply to an unproven address is larger than its request. It would have to answer only IP addresses that have a connection already, which
+behind a NAT64 are shared. And the page needs the site's host name to reach that server, so a site with only an IPv4 literal would still fail. Firefox resolved no
+candidate's name in that trial either.
 
 ## Shared addresses
 

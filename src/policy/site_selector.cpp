@@ -11,6 +11,10 @@ constexpr Duration min_referral_interval = 2s;
 constexpr Duration min_relocation_interval = 5s;
 constexpr Duration resolve_interval = 2s;
 constexpr Duration unresolved_interval = 50ms;
+// While servers fail, the resolver repeats its lookups, and one call starts each and another reads
+// it.
+constexpr Duration failure_resolve_interval = 200ms;
+constexpr Duration failure_lifetime = 3s;  // A player reports a failure only every 2.5 s.
 
 }  // namespace
 
@@ -105,6 +109,10 @@ std::optional<Site> SiteSelector::find_edge_site(const Address& source) const {
 
 std::optional<std::vector<Site>> SiteSelector::update_selection(TimePoint now, Selection& selection,
                                                                 bool has_failed, bool is_list_new) {
+  if (has_failed) {
+    selection.failure_time = now;
+    selection.resolve_time = std::min(selection.resolve_time, now + failure_resolve_interval);
+  }
   const bool has_other_address =
       has_failed && std::ranges::any_of(selection.addresses,
                                         [](const auto& addresses) { return addresses.size() > 1; });
@@ -132,7 +140,10 @@ bool SiteSelector::have_addresses_changed(TimePoint now, Selection& selection) c
       return true;
     is_resolved &= addresses.front() != Address{};
   }
-  selection.resolve_time = now + (is_resolved ? resolve_interval : unresolved_interval);
+  const bool has_failed = now < selection.failure_time + failure_lifetime;
+  selection.resolve_time = now + (!is_resolved ? unresolved_interval
+                                  : has_failed ? failure_resolve_interval
+                                               : resolve_interval);
   return false;
 }
 

@@ -74,6 +74,7 @@ class SiteSelector {
     std::vector<Site> previous_sites;
     std::vector<std::vector<Address>> addresses;  // All those of each of `sites`.
     TimePoint resolve_time = infinite_past;
+    TimePoint failure_time = infinite_past;
   };
   [[nodiscard]] std::optional<std::vector<Site>> update_selection(TimePoint now,
                                                                   Selection& selection,

@@ -143,6 +143,19 @@ TEST(SiteSelectorTest, DrawsOtherSitesOnlyForTheSilentServiceAndKeepsTheFirstSit
   EXPECT_NE(selector.update_sites({}, true, false).edge_sites, sites);
 }
 
+TEST(SiteSelectorTest, TakesANewAddressWithin200MillisecondsWhileServersFail) {
+  const ClusterInfo cluster{
+      .sites = {{.edge_hosts = {"site.example.com:1"}, .scheduler_hosts = {"site.example.com:2"}}}};
+  Address address = Address::from_ipv4(1, 1);
+  SiteSelector selector{cluster, 7, {}, [&](const std::string&) { return std::vector{address}; }};
+  EXPECT_FALSE(selector.update_sites(TimePoint{0s}, true, true).edge_sites);
+  EXPECT_FALSE(selector.update_sites(TimePoint{1s}, false, false).edge_sites);
+  address = Address::from_ipv4(2, 1);
+  const auto sites = selector.update_sites(TimePoint{1200ms}, false, false).edge_sites;
+  ASSERT_TRUE(sites);
+  EXPECT_EQ(sites->front().edge, address);
+}
+
 TEST(SiteSelectorTest, TriesEverySiteBeforeRepeatingOneAndKeepsThePinnedSite) {
   const ClusterInfo cluster = make_cluster(16, 0);
   SiteSelector selector{cluster, 7, {}};
