@@ -78,6 +78,18 @@ codes 5% and `memcpy` 3%. The rest is Chromium's delivery of about 420 packets a
 threads, so a module that cost nothing would still take twice the time of hls.js. 1.2 times needs fewer, larger packets,
 which the MTU forbids, or a socket API.
 
+The first trial had found 1.8 times, so we suspected a regression. It is the method. That trial played both videos and left out the decoder's
+and the compositor's threads, so both sides also paid for a playing element. Chromium 156, three samples of 10 s each, at a load average of 65 to 90:
+
+| Percent of a core | Page | hls.js | Ratio |
+|---|---|---|---|
+| 0.3.0, paused | 10.1-11.7 | 3.9-5.0 | 2.3-2.7 |
+| 0.4.0, paused | 11.3-15.0 | 4.3-6.3 | 2.4-2.8 |
+| 0.4.0, `--playing` | 12.2-14.1 | 5.3-7.2 | 2.0-2.3 |
+
+The trial's hls.js took 8.8 to 11.0, and its page 15.7 to 20.0, so the page's excess was 7 to 9 points then, and is 7 now. WebRTC's thread and the
+network service's messages alone take 5 points, or nearly all of hls.js. The worker has no periodic work besides the player's tick and four statuses a second.
+
 In Chromium 87, each datagram passes through the page. Batches of 8 ms, with arrival times, took the worker from 5.1-5.5 to
 4.2-4.5 points, but the total only from 16.1, 16.1 and 17.5 to 15.3, 15.9 and 16.9. On loopback a chunk's packets arrive
 together, so a real network would gain less. That was not worth 60 lines and the delay, and was dropped.
@@ -90,6 +102,4 @@ So a television should prefer UDP. The service for Node.js takes 4.0 to 4.7 poin
 - Tizen's UDP sockets for WebAssembly, which `HostNetwork` could use.
 - Chromium 61 to 68 have modules, so they run the page, which was not tested there. An iPhone without any Media Source
   gets a message, although it could play the CDN as `legacy.js` does.
-- The library's 1%. SHA-256 in software has 19% of its samples, and AES-CTR 7%. The processors' instructions would bring it
-  from 1.1 to about 0.9 on a quiet machine, but Mbed TLS 2.28 and libsodium 1.0.18 have none for SHA-256.
 - The gateway mode, in which a home's box serves its other screens.

@@ -24,7 +24,7 @@ registers it only when needed. Windows has no arrival timestamps here, so it doe
 ## CPU time
 
 Percent of a core at 4 Mbps from 30 fog nodes, with FFmpeg reading the HLS, on a busy machine. The last four rows ran side
-by side, three times 10 s. The first two are single runs under `perf`. The target of 1% is **missed**.
+by side, three times 10 s. The first two are single runs under `perf`.
 
 | Build | Percent |
 |---|---|
@@ -38,6 +38,27 @@ by side, three times 10 s. The first two are single runs under `perf`. The targe
 A wrong guess was that the erasure code matters only in repairs: it took over half of the time. SHA-256 in software now
 has 17% of the samples, the erasure code 7%, AES 7% and Ed25519 8%. A [scalar kernel](old-browser-engines.md#the-erasure-kernel)
 of the same speed later replaced the SIMD one, and with it SIMDe, SSSE3 and NEON.
+
+### The processor's instructions
+
+Neither Mbed TLS 2.28 nor libsodium 1.0.18 has SHA-256 with x86's or ARM's instructions, and Mbed TLS calls a function for each AES
+block. `cipher_instructions.cpp` has both for x86-64 and ARM64, and tests the processor first. A unit test compares them with Nettle. The ARM64
+code was run once, under qemu, against Python's SHA-256 and Mbed TLS, and CI only compiles it.
+
+`measure_portable_library.py` runs builds side by side, three times 10 s. The machine's load changes the figures more than any of these steps.
+
+| Percent of a core | Load average, of 32 cores | Before | After |
+|---|---|---|---|
+| The instructions | 105 | 1.28-1.35 | 1.05-1.12 |
+| And `memchr` for start codes, bulk copies without emulation prevention, and no poll after a timeout | 49 | 1.14-1.21 | 0.94-0.96 |
+
+The second row's three changes are together under 5%, which these runs cannot separate. The profile is now flat: Ed25519 has 12%, the erasure
+code 9%, copies 5%, SHA-256 and AES 6%, and the kernel 20%, for about 40 wake-ups a second.
+
+## One MP4 writer
+
+The servers' writer, which used FFmpeg, is deleted. The remaining one read the bit depths from a field that FFmpeg's parser fills with its own
+enumeration, so it now reads them from the sequence parameter set. No test had to change.
 
 ## Size
 
@@ -63,9 +84,6 @@ The Linux package has 2.4 MB and 1.2 MB of dependencies, so only the portable bu
 
 1. Build with the NDK and Xcode, and run ExoPlayer, AVPlayer and VLC. The CMake presets, the Swift package and the
    replacement of sockets that iOS reclaims have never run.
-2. SHA-256 and AES with the processors' instructions, as in Mbed TLS 3. It should save about 0.3 points.
-3. Keep one MP4 writer: use `library/local/mp4_fragmenter.cpp` everywhere, and delete the one with FFmpeg. Packagers of two
-   versions must then not serve one CDN together, because their bytes differ.
-4. Move `fogrelay_run_player` to the new driver, which would drop the duplicate TCP client and shrink the Linux package.
-5. Move what the page and the library share out of `drivers/wasm` and `apps/wasm_player`.
-6. Tests of named sites, of rendition switches and of E-AC-3 through the URL.
+2. Move `fogrelay_run_player` to the new driver, which would drop the duplicate TCP client and shrink the Linux package.
+3. Move what the page and the library share out of `drivers/wasm` and `apps/wasm_player`.
+4. Tests of named sites, of rendition switches and of E-AC-3 through the URL.
