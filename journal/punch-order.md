@@ -39,5 +39,16 @@ The order is arranged, and not enforced. One pair of player and node still fails
 
 - the introduction is lost, or its detour exceeds the browser's interval between checks (about 50 ms in Chromium). A native
   player has only the margin of its own access link, which its grant and its first update both cross;
+- the node runs late by more than that margin. On a machine with a load average of 180, a player with a round trip of 20 ms lost 13 of
+  24 nodes that way. Each retry renews the conntrack entry, so the pair does not recover;
 - the outer of two NATs tracks, because a TTL of 2 opens only the inner one. The node could raise the TTL while the ICMP
   error comes from a private address.
+
+`test_player_reaches_nodes_that_punch_late` stops the nodes until the tickets are out. It passes if their router drops unsolicited packets, and is expected to
+fail if it tracks them. The test of the routers now gives its nodes a real-time priority, since it has no spare nodes to take. Two designs would enforce the order for
+native players, and neither is built:
+
+| Design | Cost, estimated |
+|---|---|
+| The player's first packet has a low TTL too, and it waits for the node's second punch | 100 ms more for every join and replacement at a port-restricted node, in order to save 0.9 s for the few pairs that collide |
+| The scheduler sends the grant once the node has acknowledged its punch | One round trip to the node, and a message and state for each ticket |

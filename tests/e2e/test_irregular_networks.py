@@ -1,8 +1,10 @@
 """Fog nodes and players on networks that track, filter or translate packets in unusual ways."""
 
+import signal
 import socket
 import struct
 import threading
+import time
 import tomllib
 
 import pytest
@@ -10,6 +12,7 @@ from cluster import wait_for_log
 from delay_line import add_distant_home
 from namespaces import ROUTER_IPV4, SERVER_IPV4, SERVER_IPV6
 from nat_types import add_nat_home
+from open_bugs import OpenBugError
 from processes import wait_until
 from test_home_networks import get_metrics, wait_for_fog_delivery
 from web_viewer import WebViewer
@@ -24,13 +27,42 @@ def test_holes_are_punched_through_routers_that_track_unsolicited_packets(
     homes = {"fog": internet.add_home(), "viewer": add_distant_home(internet, 0.02)}
     for side in tracking_sides.split("_and_"):
         homes[side].track_unsolicited_packets()
-    cluster.start_fog_nodes(24, prefix=homes["fog"].prefix)
+    # The order of the packets needs each node to run within the viewer's round trip of 20 ms.
+    cluster.start_fog_nodes(24, prefix=[*homes["fog"].prefix, "chrt", "--rr", "1"])
     if client == "native":
         wait_for_fog_delivery([cluster.start_player(prefix=homes["viewer"].prefix)])
         return
     with WebViewer(homes["viewer"], client) as viewer:
         viewer.open_player_page(cluster.description["web_player_url"])
         viewer.wait_for_fog_delivery()
+
+
+LATE_PUNCH_BUG = pytest.mark.xfail(raises=OpenBugError, strict=True, reason="punch-order.md")
+
+
+@pytest.mark.parametrize("is_tracking", [False, pytest.param(True, marks=LATE_PUNCH_BUG)])
+def test_player_reaches_nodes_that_punch_late(internet, start_servers, is_tracking):
+    cluster = start_servers("--site-count", 1)
+    (scheduler,) = cluster.get_members("scheduler")
+    fog_home, viewer_home = internet.add_home(), internet.add_home()
+    if is_tracking:
+        fog_home.track_unsolicited_packets()
+    nodes = cluster.start_fog_nodes(24, prefix=fog_home.prefix)
+    player = cluster.start_player(prefix=viewer_home.prefix)
+    player.process.send_signal(signal.SIGSTOP)
+    try:
+        for node in nodes:
+            node.process.send_signal(signal.SIGSTOP)
+        player.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: get_metrics(internet, scheduler)["scheduler_tickets_total"], "tickets")
+        time.sleep(0.05)
+    finally:
+        for node in nodes:
+            node.process.send_signal(signal.SIGCONT)
+    try:
+        wait_for_fog_delivery([player])
+    except AssertionError as error:
+        raise OpenBugError("the player's packets have preceded the nodes' punches") from error
 
 
 @pytest.mark.slow
