@@ -323,7 +323,7 @@ model testers and a code review made at that commit.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
 - [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`.
-- [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
+- [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node did not yield on a nearly full uplink.
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
 - [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skip up to 0.4 s early if an origin fails over while an edge's outgoing packets are delayed by 0.8 s. *Open.*
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.

@@ -60,6 +60,8 @@ constexpr double min_pacing_gain = 0.45;  // Of the lowest link rate.
 // The relative growth per second is this times the seconds since the last decrease.
 constexpr double growth_acceleration = 0.0015;
 constexpr double trial_gain = 1.35;
+// A trial at trial_gain delays the household by 35 ms if it fails, so one at this gain precedes it.
+constexpr double preliminary_trial_gain = 1.16;
 constexpr double min_trial_success = 0.95;  // Of the cap. It restores the full capacity.
 // Most faults are short, so trials become rarer as one lasts.
 constexpr double trial_interval_ratio = 0.1;  // Of the time since the first decrease.
@@ -129,8 +131,12 @@ bool CapacityEstimator::has_deep_queue() const {
 void CapacityEstimator::update_estimate() {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(update_time_, now_));
   update_quiet_state();
-  if (const std::optional<bool> is_queue = detector_.take_result(now_))
+  if (const std::optional<bool> is_queue = detector_.take_result(now_)) {
     handle_test_result(*is_queue || has_deep_queue());
+    // A short queue does not outlast the test's pause, and returns only with the next peak.
+    if (*is_queue && short_queue_rate_ && !are_probes_delayed(1))
+      lower_shared_link(*short_queue_rate_);
+  }
   std::erase_if(measurements_, [&](const Measurement& measurement) {
     return !is_shared_ && now_ - measurement.send_time > dedicated::sample_lifetime;
   });
@@ -248,6 +254,10 @@ bool CapacityEstimator::confirm_queue(Duration delay, Duration previous_delay) {
   }
   const Duration min_duration = is_shared_ ? 2 * get_delay_threshold() : min_pause_duration;
   if (trial_) postpone_trials();
+  if (!detector_.is_testing()) {
+    const bool is_short = is_shared_ && delay < 2 * get_delay_threshold();
+    short_queue_rate_ = is_short ? std::optional{measure_delivery_rate()} : std::nullopt;
+  }
   detector_.start_test(now_, std::max(min_duration, std::min(delay / 2, max_pause_duration)));
   return false;
 }
@@ -281,7 +291,7 @@ void CapacityEstimator::update_dedicated_link(double elapsed_seconds) {
 // estimates together, again and again.
 void CapacityEstimator::update_shared_link(double elapsed_seconds) {
   using namespace shared;
-  if (is_congested()) return lower_shared_link();
+  if (is_congested()) return lower_shared_link(measure_delivery_rate());
   if (quiet_link_rate_ && link_rate_ >= *quiet_link_rate_) {
     decrease_time_ = std::min(now_, decrease_time_ + from_seconds(elapsed_seconds));
   } else if (link_rate_ * utilization >= plateau_rate_ && plateau_seconds_ > 0) {
@@ -295,9 +305,9 @@ void CapacityEstimator::update_shared_link(double elapsed_seconds) {
   pacing_rate_ = std::max(link_rate_ * utilization, plateau_rate_);
 }
 
-void CapacityEstimator::lower_shared_link() {
+void CapacityEstimator::lower_shared_link(double delivery_rate) {
   using namespace shared;
-  if (const double delivery_rate = measure_delivery_rate(); delivery_rate < link_rate_) {
+  if (delivery_rate < link_rate_) {
     if (std::exchange(link_rate_, delivery_rate) >= get_max_link_rate())
       first_decrease_time_ = now_;
     decrease_time_ = now_;
@@ -320,21 +330,27 @@ void CapacityEstimator::postpone_trials() {
                                   min_trial_interval, max_trial_interval);
 }
 
-// Each trial that passes is followed by one at a higher rate.
+// Each trial that passes is followed by one at a higher rate. A preliminary one raises no estimate,
+// because jitter could hide its short queue.
 void CapacityEstimator::run_trials() {
   using namespace shared;
+  const bool is_first = !trial_;
   if (trial_) {
     const std::optional<double> rate = trial_->get_result();
     if (!rate) return;
     if (*rate <= link_rate_ && *rate < min_trial_success * cap_) return postpone_trials();
     trial_.reset();
-    link_rate_ = *rate < min_trial_success * cap_ ? *rate : get_max_link_rate();
-    plateau_seconds_ = 0;
+    if (!is_trial_preliminary_) {
+      link_rate_ = *rate < min_trial_success * cap_ ? *rate : get_max_link_rate();
+      plateau_seconds_ = 0;
+    }
   } else if (!is_full_ || now_ < trial_time_ || are_probes_delayed(1) || is_paused()) {
     return;
   }
   if (link_rate_ >= get_max_link_rate()) return;
-  const double rate = std::min(cap_, trial_gain * link_rate_);
+  is_trial_preliminary_ = is_first && preliminary_trial_gain * link_rate_ < cap_;
+  const double rate =
+      std::min(cap_, (is_trial_preliminary_ ? preliminary_trial_gain : trial_gain) * link_rate_);
   const bool has_data = now_ - idle_time_ > min_backlog_duration;
   trial_.emplace(now_, rate,
                  has_data ? 0us : RateTrial::get_hold_duration(rate, plateau_rate_ * utilization));

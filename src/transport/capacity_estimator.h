@@ -56,6 +56,7 @@ class CapacityEstimator {
   [[nodiscard]] bool is_saturated() const { return is_congested() || host_.is_saturated(); }
   // True if the newest `sample_count` probes were delayed. It precedes is_congested.
   [[nodiscard]] bool are_probes_delayed(std::size_t sample_count) const;
+  [[nodiscard]] bool is_link_below_cap() const { return link_rate_ < get_max_link_rate(); }
   // True if the link is below the cap, or the newest probes are delayed or unanswered.
   [[nodiscard]] bool needs_frequent_samples() const;
   // A longer delay cannot come from the node's own bursts on a link as fast as the cap.
@@ -95,7 +96,7 @@ class CapacityEstimator {
   void track_response(double previous_rate);
   void update_dedicated_link(double elapsed_seconds);
   void update_shared_link(double elapsed_seconds);
-  void lower_shared_link();
+  void lower_shared_link(double delivery_rate);
   void postpone_trials();
   void run_trials();
 
@@ -130,9 +131,12 @@ class CapacityEstimator {
 
   // These are for a shared link.
   Duration newest_delay_{};
+  // The delivery rate of the probes that started the last test, if their delay was short.
+  std::optional<double> short_queue_rate_;
   Duration gradual_delay_{};  // The part of newest_delay_ that has built up in small steps.
   bool is_full_ = false;
   std::optional<RateTrial> trial_;
+  bool is_trial_preliminary_ = false;
   TimePoint idle_time_;   // When the node last had no backlog.
   TimePoint trial_time_;  // No trial starts earlier.
   double plateau_rate_ = 0;

@@ -21,6 +21,7 @@ class QueueDetector {
   [[nodiscard]] Duration filter_sample(TimePoint now, std::uint32_t path_id, DelaySample sample);
   // Has no effect while a test is running.
   void start_test(TimePoint now, Duration pause_duration);
+  [[nodiscard]] bool is_testing() const { return test_.has_value(); }
   // Returns true if all paths are to be probed now.
   [[nodiscard]] bool start_probe_round(TimePoint now);
   // Ends the test if it has a result, which is true for a queue.

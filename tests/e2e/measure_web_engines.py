@@ -73,7 +73,9 @@ def print_usage(viewers, duration_s, is_playing):
     for name, viewer in viewers.items():
         seconds = read_thread_seconds(viewer.process.pid) - starts[name]
         if is_playing:
-            seconds -= {key: value for key, value in seconds.items() if re.search(MEDIA_THREADS, key)}
+            seconds -= {
+                key: value for key, value in seconds.items() if re.search(MEDIA_THREADS, key)
+            }
         assert viewer.get_report()["bufferedEnd"] - start_ends[name] > duration_s - 4, name
         threads = [f"{key} {value / duration_s:.1%}" for key, value in seconds.most_common(8)]
         print(f"{name}: {seconds.total() / duration_s:.1%} of a core; {', '.join(threads)}")

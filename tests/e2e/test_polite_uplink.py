@@ -6,12 +6,12 @@ import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import wait_for_playback
 from host_stalls import measure_stall_s, read_stalls
 from namespaces import SERVER_IPV4
-from open_bugs import OpenBugError
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
 from strict_limits import check_strict_limit
@@ -113,12 +113,20 @@ def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_h
     assert subscriber_count > 0
 
 
-@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="nearly-full-uplink.md")
 def test_household_flow_waits_under_25_ms_on_a_barely_overloaded_link(internet, loaded_home):
-    home, _ = loaded_home
-    delay_s = get_adapted_delay_s(measure_household_flow(internet, home, 2.95, duration_s=13))
-    if delay_s >= MAX_DELAY_S:
-        raise OpenBugError(f"the p95 after 3 s is {1000 * delay_s:.1f} ms")
+    home, node = loaded_home
+
+    def read_limit_after_2_s():
+        time.sleep(2)
+        return 8e-6 * node.get_metric("fog_upload_limit_bytes_per_second")
+
+    with ThreadPoolExecutor(1) as executor:
+        limit_mbps = executor.submit(read_limit_after_2_s)
+        delay_s = get_adapted_delay_s(measure_household_flow(internet, home, 2.95, duration_s=13))
+    print(f"after 2 s: {limit_mbps.result():.1f} Mbps; p95 after 3 s: {1000 * delay_s:.1f} ms")
+    assert delay_s < MAX_DELAY_S
+    assert node.get_metric("fog_subscribers") >= PLAYER_COUNT / 2
+    check_strict_limit(limit_mbps.result() < 0.8 * LINK_MBPS, "the node has not yielded within 2 s")
 
 
 def test_fog_node_leaves_the_link_to_a_tcp_upload(internet, loaded_home):

@@ -9,6 +9,7 @@
 #include "policy/site_selector.h"
 #include "roles/fog/feed_client.h"
 #include "roles/fog/hole_puncher.h"
+#include "roles/fog/peak_detector.h"
 #include "roles/fog/stripe_staggerer.h"
 #include "transport/capacity_estimator.h"
 #include "wire/credentials.h"
@@ -18,9 +19,11 @@ namespace {
 
 constexpr Duration maintenance_interval = 333ms;
 constexpr Duration max_burst_delay = 45ms;  // A longer queue is there between bursts too.
-// Between two periodic feed updates, because a probe just after one would be deferred.
+// Between two periodic feed updates, because a probe just after one would be deferred. It is also
+// below the usual interval between keyframes.
 constexpr Duration burst_probe_interval = 800ms;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
+constexpr Duration short_queue_lifetime = 2s;
 constexpr double min_full_utilization = 0.85;
 constexpr Duration pause_threshold = 3 * maintenance_interval;
 constexpr Duration edge_timeout = 10s;  // Of BoxState::no_edge.
@@ -109,9 +112,7 @@ class FogNodeImpl final : public FogNode {
     }
     if (now >= get_send_time()) {
       forwarder_.send_stripes(now);
-      if (now >= burst_probe_time_ && forwarder_.get_next_timeout() == infinite_future) {
-        probe_after_burst();
-      }
+      if (forwarder_.get_next_timeout() == infinite_future) probe_after_burst();
     }
   }
 
@@ -228,15 +229,21 @@ class FogNodeImpl final : public FogNode {
 
   // Only a queue on the node's own uplink delays the paths to both servers.
   void handle_uplink_sample(DelaySample sample) {
-    has_edge_delay_ = sample.queue_delay > estimator_.get_delay_threshold();
-    if (has_edge_delay_ && sends_bursts() && sample.queue_delay < max_burst_delay) {
-      burst_probe_time_ = std::min(burst_probe_time_, now_ + min_burst_probe_interval);
+    const bool had_edge_delay =
+        std::exchange(has_edge_delay_, sample.queue_delay > estimator_.get_delay_threshold());
+    if (sample.queue_delay > estimator_.get_delay_threshold() / 4) short_queue_time_ = now_;
+    if (has_edge_delay_ && sample.queue_delay < max_burst_delay &&
+        forwarder_.get_queue_delay() < max_burst_delay) {
+      // A peak lasts only a few chunks, so the second probe follows the next one.
+      burst_probe_time_ =
+          std::min(burst_probe_time_, now_ + (had_edge_delay ? min_burst_probe_interval : 0ms));
+      if (!had_edge_delay) registration_.request_heartbeat(now_);
     } else if (has_edge_delay_) {
       feed_.request_probe(now_);
       registration_.request_heartbeat(now_);
     }
     if (!registration_.have_schedulers_failed(now_) &&
-        scheduler_delay_ <= estimator_.get_delay_threshold()) {
+        scheduler_delay_ <= estimator_.get_delay_threshold() / 2) {
       estimator_.discard_samples();
     }
     if (table_.get_served_count() > uplink_slot_count_) feed_.request_probe(now_);
@@ -256,10 +263,20 @@ class FogNodeImpl final : public FogNode {
     return served_count > 1 && 3 * served_count < 2 * table_.get_slot_count();
   }
 
+  // A nearly full link has a long queue only at the stream's peaks, which periodic updates miss for
+  // as long as both keep their phase. Without any sign of a queue, any burst will do.
   void probe_after_burst() {
+    peaks_.add_burst(now_, network_.get_sent_byte_count());
+    const bool may_be_full =
+        estimator_.is_link_below_cap() || now_ < short_queue_time_ + short_queue_lifetime;
+    if (now_ < burst_probe_time_ || (may_be_full && !has_edge_delay_ && !peaks_.is_near_peak()))
+      return;
     burst_probe_time_ = now_ + burst_probe_interval;
-    if (!sends_bursts()) return;
-    feed_.request_probe(now_);
+    if (may_be_full) {
+      feed_.send_probe(now_);
+    } else if (sends_bursts()) {
+      feed_.request_probe(now_);
+    }
     if (has_edge_delay_) registration_.request_heartbeat(now_);
   }
 
@@ -415,6 +432,8 @@ class FogNodeImpl final : public FogNode {
   TimePoint fresh_input_time_;
   TimePoint maintenance_time_;
   TimePoint burst_probe_time_;
+  PeakDetector peaks_;
+  TimePoint short_queue_time_ = infinite_past;
 };
 
 }  // namespace

@@ -174,6 +174,25 @@ TEST(SharedLinkTest, KeepsALoadThatFitsAlthoughEachOfItsBurstsQueues) {
   EXPECT_THAT(to_mbps(estimator.get_capacity()), testing::AllOf(testing::Gt(7), testing::Lt(8)));
 }
 
+TEST(SharedLinkTest, YieldsToAShortQueueThatItsOwnTestDrains) {
+  SaturatedUplink uplink{.link = {.max_queue_delay = 30ms}};
+  while (!uplink.estimator.is_paused()) uplink.run_link(24, 1ms);
+  uplink.has_input = false;  // The peak has ended.
+  EXPECT_LT(uplink.run_link(24, 1s), 36);
+}
+
+TEST(SharedLinkTest, FailedTrialsQueueForUnder20Milliseconds) {
+  SaturatedUplink uplink;
+  uplink.estimator.set_full(true);
+  uplink.run_link(18, 3s);
+  Duration max_delay{};
+  for (int step = 0; step < 3000; ++step) {
+    uplink.run_link(18, 1ms);
+    max_delay = std::max(max_delay, uplink.link.queue_delay);
+  }
+  EXPECT_THAT(max_delay, testing::AllOf(testing::Gt(5ms), testing::Lt(20ms)));
+}
+
 TEST(SharedLinkTest, ToleratesTheSerializationOfTwoDatagramsAtALowCap) {
   EXPECT_GT(CapacityEstimator(Bitrate::from_mbps(1), LinkKind::shared, {}).get_delay_threshold(),
             34ms);
