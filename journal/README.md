@@ -211,6 +211,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [separate-machines](separate-machines.md): Faults on a full system of real machines, with browsers.
 - [stress-floors](stress-floors.md): Limits for stress tests that do not depend on one seed.
 - [tests-of-0.4.0](tests-of-0.4.0.md): The upgrade, signed controls and CMAF under faults, and a review of the changed tests.
+- [promises-under-faults](promises-under-faults.md): Each promise of 0.4.0 with delays, browsers and power losses.
 - [soak](soak.md): The results of the 30-minute soak test.
 - [host-stalls](host-stalls.md): Real-time tests on a host that stalls.
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
@@ -527,6 +528,7 @@ model testers and a code review made at that commit.
 - [new-scheduler-drops-first-request](bugs/new-scheduler-drops-first-request.md): The scheduler of a new site dropped a player's first request for credit.
 - [policer-reported-as-shortage](bugs/policer-reported-as-shortage.md): A viewer behind a policer is occasionally reported as lowered for lack of capacity. *Open.*
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
+- [restart-after-rotation-loses-credit](bugs/restart-after-rotation-loses-credit.md): A scheduler that restarts just after a short key rotation refuses the open receipts. *Open.*
 - [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
 - [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions.
 - [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.

@@ -114,8 +114,8 @@ players. The figures, and the set of broken promises, must agree with the report
 - Renewals to a killed process do not count, if its node has returned on another port.
 - Lost packets excuse nothing, so a scenario with very lossy links may fail here and pass `src/testing/checker`.
 - The edges are too small to have send threads. The `edge_rate_cap` case of `make bench` covers those.
-- SIGKILL loses no unsynced write, and all processes share a clock. Power loss and clock skew are
-  not tested here.
+- SIGKILL loses no unsynced write, and all processes share a clock. `--power-loss` discards those writes;
+  clock skew is not tested here.
 - Traffic over TCP counts for `rate_cap`, but is not decoded.
 - A trace has no RTTs, so the rules assume 100 ms for it.
 - The promises of [security](../../docs/security.md), [fog nodes](../../docs/fleet.md) and the

@@ -1,6 +1,7 @@
 #include "roles/scheduler/delivery_ledger.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "wire/messages.h"
 
@@ -126,6 +127,15 @@ TEST_F(DeliveryLedgerTest, RotationEndsTheKeysOfARetiredGeneration) {
   EXPECT_EQ(submit_receipt(sign_receipt(2)), 0);
   key = ledger->issue_key(time, account_id);
   EXPECT_EQ(submit_receipt(sign_receipt(3)), 1000);
+}
+
+// See journal/bugs/restart-after-rotation-loses-credit.md.
+TEST_F(DeliveryLedgerTest, OpenBugARestartKeepsTheKeysOfAJustRetiredGeneration) {
+  keys = keys.stage_generation({3}, {4}).activate_generation().retire_generations();
+  run_for(1s);
+  ASSERT_EQ(submit_receipt(sign_receipt(1)), 1000);
+  ledger.emplace(make_ledger());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000), "submit_receipt");
 }
 
 TEST_F(DeliveryLedgerTest, OneReceiptCreditsNoMoreThanAStripeCarries) {
