@@ -58,7 +58,7 @@ About 350 severe schedules from 100,043,000 then showed three more causes, and a
 | A hidden sign of the break | 100043323 | A paused player verified chunks of the break without a key, and then one of a later epoch. The log looked only at the newest, and released three held skips | It remembers the newest in the match's epoch too |
 | A stale denial | 100043511 | An account was revoked for 1 s during its player's outage. An edge repeated the denial on the closed channel 10 s later, which stopped the player | A restoration turns those denials into resets |
 
-Five errors were the simulator's:
+Six errors were the simulator's:
 
 | Seeds | Error | Change |
 |---|---|---|
@@ -66,6 +66,7 @@ Five errors were the simulator's:
 | 557 | An origin that was cut off from everything sealed chunks with the old key. With no reachable origin, "every origin has the control" was vacuously true | Those uses of a key do not count |
 | 5, 137, 557 | `direct_stripe_revoked` excused an ended match's stripes only until `start-match`. After a break of 0.2 s, sessions outlast that | It excuses a session that was admitted before the end of that break |
 | 100041331, 100043415 | A returning player is denied, is restored, and then learns that its match had ended. The checker looked for a cause only after the denial | It looks from the last play on |
+| 118 | Since the old session first reconnects, a player can wait to rejoin just before its change of account. The checker then judged the chunks between the accounts | It excuses them as after any such change |
 | 15003146 | After a pause of over 20 s, the browser's driver closes its connections and discards their input. The harness recorded the first stripe before that | It tells the driver of the pause first |
 
 ### The timeout of `ended`

@@ -240,8 +240,13 @@ class SessionChecker {
   // one. It is due to neither viewer, although the player must log it.
   [[nodiscard]] bool is_between_accounts(const SessionRecord& session, const CatalogChunk& chunk,
                                          RunTime log_time) const {
-    if (session.end_cause == SessionEnd::account_change && log_time >= session.end_time &&
-        get_deadline(chunk) > session.end_time) {
+    // After an absence, the player may wait to rejoin before it changes the account.
+    const bool is_waiting = session.end_cause == SessionEnd::absence &&
+                            &session != &record_.sessions.back() && (&session)[1].is_rejoin &&
+                            !(&session)[1].admission_time;
+    const SessionRecord& last = (&session)[is_waiting ? 1 : 0];
+    if (last.end_cause == SessionEnd::account_change && log_time >= last.end_time &&
+        get_deadline(chunk) > last.end_time) {
       return true;
     }
     return session.previous_end_cause == SessionEnd::account_change &&
