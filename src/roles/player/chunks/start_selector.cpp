@@ -61,18 +61,24 @@ void StartSelector::search_keyframe(TimePoint now) {
 bool StartSelector::limit_backlog(TimePoint now, double link_load, bool awaits_switch) {
   const SequenceNumber start = assembler_.get_next_sequence();
   // The first keyframe that may follow the admission is due, however narrow the line is.
-  if (is_downlink_narrow_ || !assembler_.is_started() || assembler_.has_released() ||
+  if (has_declined_backlog_ || !assembler_.is_started() || assembler_.has_released() ||
       start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
     return false;
   }
   const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value + 1 - start.value) *
                            stream_.get_chunk_interval();
-  if (scale_duration(backlog, link_load) <=
+  // An edge serves catch-up last, so one that has become saturated sends none of it.
+  const TimePoint origin_time = stream_.get_deadlines().get_min_origin_time(start);
+  const bool is_overdue =
+      origin_time != infinite_past &&
+      now - origin_time > scale_duration(settings_.playout_deadline, max_catch_up_ratio);
+  if (!is_overdue &&
+      scale_duration(backlog, link_load) <=
           scale_duration(settings_.playout_deadline, max_drain_ratio * (1 - link_load)) &&
       (!awaits_switch || may_await_offer(now))) {
     return false;
   }
-  is_downlink_narrow_ = true;
+  has_declined_backlog_ = true;
   assembler_.cancel_start();
   record_admission(now, admission_sequence_);
   return true;
@@ -94,7 +100,7 @@ bool StartSelector::may_await_offer(TimePoint now) {
 
 bool StartSelector::is_start_too_old(TimePoint now, const EdgeStatus& status) const {
   if (status.start_sequence > admission_sequence_) return false;
-  if (is_downlink_narrow_) return true;
+  if (has_declined_backlog_) return true;
   // An edge that is catching up with the origin may have an earlier epoch.
   if (status.start_sequence.get_epoch() < stream_.get_latest_sequence().get_epoch()) return true;
   const TimePoint send_time = stream_.get_earliest_send_time(status);

@@ -25,7 +25,8 @@ class StartSelector {
   // Starts, unless playback has, at the first keyframe that follows what edges have searched.
   void search_keyframe(TimePoint now);
   // Waits for the next keyframe instead, if the start preceded the admission and the line could not
-  // fetch that backlog in time. `link_load` is the share of the line that the live stream takes.
+  // fetch that backlog in time, or the first chunk is still missing near its deadline.
+  // `link_load` is the share of the line that the live stream takes.
   // With `awaits_switch`, it is that of a lower rendition, which the edge has yet to offer.
   // Returns true if it has cancelled the start.
   bool limit_backlog(TimePoint now, double link_load, bool awaits_switch = false);
@@ -58,7 +59,7 @@ class StartSelector {
   std::uint32_t burst_size_ = 0;
   bool is_switch_ = false;
   bool has_search_gap_ = false;
-  bool is_downlink_narrow_ = false;
+  bool has_declined_backlog_ = false;
 };
 
 }  // namespace fogrelay::player

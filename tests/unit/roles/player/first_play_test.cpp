@@ -1,5 +1,6 @@
 // The time from a join to its first chunk, and the catch-up that shortens it.
 #include "ladder_cluster.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -86,6 +87,26 @@ TEST(FirstPlayTest, LaterJoinDoesNotTakeTheCapacityOfACatchUp) {
     expect_continuous_playback(first_player);
     expect_continuous_playback(second_player);
   }
+}
+
+TEST(FirstPlayTest, JoinTakesTheNextKeyframeIfItsCatchUpIsNotServed) {
+  SmallCluster cluster = make_ladder_cluster(100, 24);
+  wait_for_keyframe_age(cluster, 1s, 800ms);
+  TestNode& player = cluster.add_player();
+  SequenceNumber admission_sequence;
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<EdgeStatus>(&message);
+    if (status != nullptr && status->is_admitted && !admission_sequence.is_set())
+      admission_sequence = status->latest_sequence;
+  };
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+    // A short header has only the low bits of the sequence number.
+    return !packet ||
+           static_cast<std::int16_t>(packet->header.sequence.value - admission_sequence.value) > 0;
+  };
+  cluster.run_for(5s);
+  expect_continuous_playback(player);
 }
 
 TEST(FirstPlayTest, SurgeOfJoinsDoesNotDelayAnAdmittedPlayer) {
