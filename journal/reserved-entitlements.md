@@ -37,3 +37,12 @@ We noticed this only by comparing all standard scenarios with 0.3.0. `ladder-bla
 The slow viewers' unplayed entitlements are about ten streams, but they cost 35 joins. The ledger takes the last tenth of the fog supply for uncertain, so it reserves them at the edges.
 The edges then lack the reserve for further joins, although fog slots are idle. Raising the constant would promise slots that an audience may be
 [unable to reach](entitlements.md). The missing fact is the idle supply that this audience can reach, which only schedulers know.
+
+## Idle slots that a player reaches
+
+An edge knows each player's NAT type, and one behind no NAT or a cone NAT reaches every node. The ledger now lets 98% of the supply cover
+what such players lack. It counts a whole stream for each other player against that, so a mixed audience such as `match-day.toml` keeps the
+old rule. `ladder-blackout.toml` admits 348, 348 and 354 on seeds 1, 77 and 78, of which 99.7 to 100% skip nothing in the cut.
+
+The cost remains for an audience behind port-restricted or symmetric NATs. That needs each node's NAT type in its `FeedUpdate`, which already
+has its idle slots.

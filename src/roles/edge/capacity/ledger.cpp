@@ -11,10 +11,12 @@ namespace {
 
 constexpr std::size_t max_repair_sample_count = 11;
 constexpr double max_grant_repair_ratio = 0.03;
-constexpr double max_paused_share = 0.5;    // Of the reserve.
-constexpr double min_playing_share = 0.95;  // Of the entitlements.
-constexpr double max_held_share = 0.1;      // Of the entitlements.
-constexpr double certain_supply_share = 0.9;
+constexpr double max_paused_share = 0.5;      // Of the reserve.
+constexpr double min_playing_share = 0.95;    // Of the entitlements.
+constexpr double max_held_share = 0.1;        // Of the entitlements.
+constexpr double certain_supply_share = 0.9;  // NATs may keep a player from the remainder.
+// For a player that reaches every node. It still needs 20 distinct stripes.
+constexpr double reachable_supply_share = 0.98;
 // While a rendition is stopped, no load tests the supply, part of which may be overstated or out of
 // the audience's reach.
 constexpr double untested_supply_share = 0.75;
@@ -265,11 +267,24 @@ ByteRate Ledger::get_idle_fog_rate() const {
   return clamp_to_positive(get_player_supply() * certain_supply_share - rates_.fog);
 }
 
+ByteRate Ledger::get_restricted_rate() const {
+  ByteRate stripe_rate;
+  for (const auto& [track_id, total] : track_totals_)
+    stripe_rate = std::max(stripe_rate, total.stripe_rate);
+  return rates_.held_fog +
+         stripe_rate * data_stripe_count * (lease_count_ - get_lease_count(JoinClass::cone));
+}
+
 ByteRate Ledger::get_fog_cover(ByteRate lacking_rate) const {
   const bool has_stopped_entitlements = std::ranges::any_of(track_totals_, [](const auto& entry) {
     return entry.second.is_stopped && entry.second.has_entitlements();
   });
-  if (!has_stopped_entitlements) return std::min(lacking_rate, get_idle_fog_rate());
+  if (!has_stopped_entitlements) {
+    const ByteRate reachable_rate =
+        std::min(lacking_rate - get_restricted_rate(),
+                 get_player_supply() * reachable_supply_share - rates_.fog);
+    return std::max(std::min(lacking_rate, get_idle_fog_rate()), reachable_rate);
+  }
   // A player that needs direct stripes on a lower rendition will need them on its own too.
   return std::min(lacking_rate * (rates_.fog / std::max({rates_.playing, rates_.fog, ByteRate{1}})),
                   clamp_to_positive(get_player_supply() * untested_supply_share - rates_.fog));

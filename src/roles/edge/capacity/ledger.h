@@ -227,6 +227,8 @@ class Ledger {
   [[nodiscard]] ByteRate get_waived_repair_reserve() const;
   // The part of get_player_supply that is certainly idle.
   [[nodiscard]] ByteRate get_idle_fog_rate() const;
+  // An upper bound on what the players lack that may be unable to reach some fog nodes.
+  [[nodiscard]] ByteRate get_restricted_rate() const;
   // The part of `lacking_rate` that fog nodes can be relied on to supply.
   [[nodiscard]] ByteRate get_fog_cover(ByteRate lacking_rate) const;
   // The feeds that fog nodes will request when the stopped tracks return.

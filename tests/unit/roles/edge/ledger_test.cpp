@@ -188,6 +188,20 @@ TEST_F(LedgerTest, PlayersThatHaveAllLeftKeepTheReserveForFewFogNodes) {
   EXPECT_LE(count_free_stripes(Demand::restart), free_count);
 }
 
+TEST_F(LedgerTest, LastIdleSlotsCoverOnlyTheEntitlementsOfPlayersThatReachEveryNode) {
+  Reservation supply;
+  ledger.update_usage(supply, {high_track, 1, {.supply = 1000}});
+  ledger.update_usage(second, {high_track, 1, {.entitled = 920}});
+  const auto get_entitlement_reserve = [&](JoinClass join_class) {
+    ledger.update_usage(first, {.track_id = high_track,
+                                .stripe_counts = {.fog = 900, .playing = 900},
+                                .join_class = join_class});
+    return (ledger.get_claimed_rate() - ledger.get_committed()).bytes_per_second / 1000;
+  };
+  EXPECT_NEAR(get_entitlement_reserve(JoinClass::port_restricted), 20, 0.01);
+  EXPECT_LT(get_entitlement_reserve(JoinClass::cone), 5);
+}
+
 TEST_F(LedgerTest, CountsTheLeasesThatWereLastRenewedBeforeATime) {
   const auto renew_lease = [&](Reservation& reservation, TimePoint time) {
     ledger.update_usage(reservation, {.stripe_counts = {.playing = 20}, .renewal_time = time});
