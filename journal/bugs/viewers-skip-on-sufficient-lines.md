@@ -22,5 +22,5 @@ up to 223 with a bucket of 390 kB, and 254 to 615 with 2% loss on the line. In t
 [A window on policed lines](../request-budget.md#towards-one-owner-of-the-downlink) fixed the other two of the eight cases, which `LimitAboveHalfTheStreamRateCausesNoSkip` runs.
 
 **Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing`
-is expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
-trials skips one chunk, which was not traced.
+is expected to fail. Two viewers on one line skipped a chunk in 1 of 16 trials, which was not traced. Since the
+[new start](../first-picture.md), none of 124 trials does.
