@@ -56,17 +56,38 @@ def test_viewers_step_down_without_a_skip(tmp_path, name):
     assert report["skip_free_fraction"] >= 0.98
 
 
-def test_viewers_step_down_without_a_skip_on_the_servers_cpu_budget(tmp_path):
+def run_failure_on_cpu_budget(directory, start_s=34, spread_s=2, keyframe_interval_s=1):
     """The cores per viewer are those of match-day-real-servers.toml."""
-    budget = "[edges]\nedge_core_count = 0.039\nscheduler_core_count = 0.013\n"
-    path = tmp_path / "scenario.toml"
-    scenario = SCENARIO.replace("[edges]\n", budget).replace("duration_s = 27", "duration_s = 47")
-    scenario = scenario.replace("join_duration_s = 6", "join_duration_s = 26")
-    path.write_text(f"{scenario.replace('at_s = 14', 'at_s = 34')}{EVENTS['scattered']}\n")
-    report = run_bench(tmp_path, path, "--mode", "sim")[1]
+    scenario = SCENARIO
+    for old_text, new_text in {
+        "[edges]\n": "[edges]\nedge_core_count = 0.039\nscheduler_core_count = 0.013\n",
+        "[stream]\n": f"[stream]\nkeyframe_interval_s = {keyframe_interval_s}\n",
+        "duration_s = 27": "duration_s = 47",
+        "join_duration_s = 6": "join_duration_s = 26",
+        "at_s = 14\nspread_s = 2": f"at_s = {start_s}\nspread_s = {spread_s}",
+    }.items():
+        scenario = scenario.replace(old_text, new_text)
+    path = directory / "scenario.toml"
+    path.write_text(f"{scenario}{EVENTS['scattered']}\n")
+    report = run_bench(directory, path, "--mode", "sim")[1]
     assert report["players"]["admitted"] > 200
     assert report["timeline"][30]["on_time_fraction"] == 1
+    return report
+
+
+@pytest.mark.parametrize("spread_s", [2, 0])
+def test_viewers_step_down_without_a_skip_on_the_servers_cpu_budget(tmp_path, spread_s):
+    report = run_failure_on_cpu_budget(tmp_path, spread_s=spread_s)
+    assert report["violation_details"] == []
     assert report["skip_free_fraction"] >= 0.98
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/request-surge.md")
+def test_viewers_do_not_skip_after_a_loss_late_in_a_keyframe_interval(tmp_path):
+    report = run_failure_on_cpu_budget(tmp_path, start_s=35.5, spread_s=0, keyframe_interval_s=2)
+    assert report["gap_ms"]["p99"] <= 1000
+    if report["skip_free_fraction"] < 0.98:
+        raise OpenBugError(report["skip_free_fraction"])
 
 
 def test_low_delay_setting_lowers_the_delay_and_gives_up_the_protection(tmp_path):

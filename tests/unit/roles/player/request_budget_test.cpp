@@ -31,6 +31,20 @@ TEST(RequestBudgetTest, AllowsABurstOfTwoAndThenOneRequestPerInterval) {
   EXPECT_TRUE(budget.has_token(now + settings.repair_interval));
 }
 
+TEST(RequestBudgetTest, PacedBudgetClosesTheBatchAfterItsFirstRequest) {
+  const Settings settings;
+  RequestBudget budget{settings};
+  const TimePoint now{10s};
+  const Duration interval = settings.playout_deadline / 10;
+  budget.start_tick(now, /*may_back_off=*/true, /*is_paced=*/true);
+  ASSERT_TRUE(budget.is_batch_open());
+  budget.record_request(now);
+  budget.start_tick(now + interval - 1ms, /*may_back_off=*/true, /*is_paced=*/true);
+  EXPECT_FALSE(budget.is_batch_open());
+  budget.start_tick(now + interval, /*may_back_off=*/true, /*is_paced=*/true);
+  EXPECT_TRUE(budget.is_batch_open());
+}
+
 TEST(RequestBudgetTest, BacksOffToATenthOfTheDeadlineAndRecovers) {
   const Settings settings;
   RequestBudget budget{settings};
