@@ -138,6 +138,7 @@ struct PlayerUpdate {
   std::uint32_t lost_stripe_count = 0;  // Live fog stripes that have ended since the last update.
   // Set after a recent loss of fog stripes. The first chunk that a step down may replace.
   SequenceNumber step_down_sequence;
+  std::uint64_t lost_node_id = 0;  // With lost_stripe_count: the node of the latest such stripe.
 };
 
 // Why an edge does not queue a join.

@@ -32,7 +32,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
                        index_requests, match, queue_ticket, is_first_join, repair,
-                       lost_stripe_count, step_down_sequence))
+                       lost_stripe_count, step_down_sequence, lost_node_id))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,

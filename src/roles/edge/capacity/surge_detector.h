@@ -2,8 +2,7 @@
 // journal/request-surge.md.
 #pragma once
 
-#include <cmath>
-#include <utility>
+#include <map>
 
 #include "base/stripes.h"
 #include "base/units.h"
@@ -11,16 +10,15 @@
 namespace fogrelay::edge {
 
 // The evidence is a loss that affects many players, and either queued input or more lost stripes
-// than the edge's cores can replace. Queued input alone may be a surge of joins.
+// than the edge's cores can replace. Queued input alone may be a surge of joins, and one node's
+// failure is ordinary churn.
 class SurgeDetector {
  public:
   // `capacity_ratio` is the edge's CPU time, relative to that of a site of 40,000 viewers.
   explicit SurgeDetector(double capacity_ratio) : capacity_ratio_(capacity_ratio) {}
 
-  // Call with PlayerUpdate::lost_stripe_count of each settled player.
-  void add_lost_stripes(std::uint32_t stripe_count) {
-    lost_count_ += std::min(stripe_count, data_stripe_count);
-  }
+  // Call with PlayerUpdate::lost_stripe_count and lost_node_id of each settled player.
+  void add_lost_stripes(std::uint32_t stripe_count, std::uint64_t node_id);
   // Call for each message of a player. `input_delay` is how long it has waited.
   void add_input_delay(Duration input_delay) {
     total_delay_ += input_delay;
@@ -35,7 +33,8 @@ class SurgeDetector {
 
  private:
   double capacity_ratio_;
-  double lost_count_ = 0;  // These three decay.
+  double lost_count_ = 0;  // These four decay.
+  std::map<std::uint64_t, double> lost_counts_by_node_;
   Duration total_delay_{};
   double message_count_ = 0;
   bool is_input_queued_ = false;

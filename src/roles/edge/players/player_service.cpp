@@ -366,7 +366,8 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
       session.track->has_live_stream() &&
       limit_track(*session.track, session.max_rate, session.excluded_track_ids)->mean_rate <
           session.track->mean_rate;
-  if (!session.is_settling(now)) context_.surge.add_lost_stripes(update.lost_stripe_count);
+  if (!session.is_settling(now))
+    context_.surge.add_lost_stripes(update.lost_stripe_count, update.lost_node_id);
   session.fog_stripe_count =
       std::min(update.fog_stripe_count,
                is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);

@@ -195,7 +195,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   edge.queue_delay = status.queue_delay;
   // No edge would have the CPU time for the handshakes of all players during a large failure.
   if (status.should_hold_keyframes) {
-    if (standby_start_time_ == infinite_future)
+    if (!has_held_keyframes())
       standby_start_time_ = now + scale_duration(standby_spread, random_.generate_fraction());
     standby_end_time_ = now + standby_duration;
   }
@@ -501,7 +501,7 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
 
 // Each lost source changes the direct stripes, and the first report of a surge may come too late.
 bool EdgeClient::is_paced(TimePoint now) const {
-  return has_surge(now) || (step_down_sequence_.is_set() && standby_start_time_ != infinite_future);
+  return has_surge(now) || (step_down_sequence_.is_set() && has_held_keyframes());
 }
 
 TimePoint EdgeClient::get_paced_time(TimePoint now, const EdgeConnection& edge) const {
@@ -622,6 +622,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
   if (edge.is_home) {
     add_playback_report(now, edge, update);
     update.lost_stripe_count = std::exchange(lost_stripe_count_, 0);
+    if (update.lost_stripe_count > 0) update.lost_node_id = timeline_.get_fog().get_lost_node_id();
     update.step_down_sequence = step_down_sequence_;
   }
   // An edge that has restarted must grant again what the player relies on.

@@ -80,6 +80,8 @@ class EdgeClient {
     return replaced_sequence_.is_set() && sequence >= replaced_sequence_ &&
            track_id == get_track_id();
   }
+  // True once an edge has set EdgeStatus::should_hold_keyframes.
+  [[nodiscard]] bool has_held_keyframes() const { return standby_start_time_ != infinite_future; }
   [[nodiscard]] bool has_surge(TimePoint now) const { return edges_.get_current().has_surge(now); }
   // Moves the sessions to the track of a new subscription, which ends all direct stripes.
   void restart_sessions(TimePoint now);

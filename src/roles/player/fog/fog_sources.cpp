@@ -511,6 +511,7 @@ void FogSources::send_update(TimePoint now, FogSource& source, SubscriptionUpdat
 void FogSources::set_state(TimePoint now, FogSource& source, SourceState state) {
   if (state == SourceState::suspect && source.is_healthy()) ++history_.failure_count;
   if (state == SourceState::suspect) {
+    lost_node_id_ = source.grant.node_id;
     requires_delivery_ = !source.has_delivered;
     source.has_answered = false;
   }
@@ -539,12 +540,15 @@ void FogSources::end_replaced_source(FogSource& replacement) {
 }
 
 void FogSources::mark_ending(FogSource& source, bool is_tolerated) {
+  if (source.is_healthy()) lost_node_id_ = source.grant.node_id;
   history_.failure_count += source.is_healthy() ? 1 : 0;
   source.replacement =
       std::max(source.replacement, is_tolerated ? Replacement::optional : Replacement::required);
 }
 
 void FogSources::remove_source(TimePoint now, std::size_t index) {
+  if (sources_[index].state == SourceState::live && sources_[index].is_healthy())
+    lost_node_id_ = sources_[index].grant.node_id;
   history_.record_removal(sources_[index]);
   if (sources_[index].grant.ticket.track_id == stream_->get_track_id())
     add_references(sources_[index]);

@@ -68,6 +68,8 @@ class FogSources {
 
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
+  // The node of the source that last ceased to be live and healthy.
+  [[nodiscard]] std::uint64_t get_lost_node_id() const { return lost_node_id_; }
   [[nodiscard]] RetiredSources& get_retired_sources() { return retired_sources_; }
   // Increases whenever a needed source fails.
   [[nodiscard]] std::uint32_t get_failure_count() const { return history_.failure_count; }
@@ -118,6 +120,7 @@ class FogSources {
   PathClassMask unreachable_mask_ = 0;  // As in the last request.
   bool has_path_recovered_ = false;
   FogSupply supply_;
+  std::uint64_t lost_node_id_ = 0;
   std::uint32_t slot_discount_ = 0;
   std::uint32_t stream_index_ = 0;
   std::uint32_t omitted_count_ = 0;

@@ -13,6 +13,7 @@ constexpr std::uint32_t max_spare_count = 1;
 constexpr Duration max_refusal_duration = 1s;
 constexpr Duration catch_up_queue_duration = 40ms;  // Of the stream, at the player's downlink.
 constexpr Duration min_retry_margin = 40ms;
+constexpr std::size_t max_deferred_chunk_count = 3;
 constexpr double max_deferred_age_ratio = 0.55;  // Of the playout deadline.
 constexpr Duration slow_edge_duration = 1s;      // After a timeout.
 
@@ -41,6 +42,10 @@ bool RepairScheduler::awaits_batch() const {
 
 bool RepairScheduler::can_defer_request(TimePoint now, const PlannedRepair& planned) const {
   if (!planned.is_deferrable) return false;
+  // In a full system's bitrate peak, all players' deferred requests would become due together.
+  if (client_.has_held_keyframes() &&
+      (plan_.size() > max_deferred_chunk_count || edges_.get_current().is_busy(now)))
+    return false;
   // The answer must arrive before the chunk needs a channel to the second edge.
   const DeadlineEstimator& deadlines = stream_.get_deadlines();
   const ChunkTiming timing = planned.chunk.get_timing(planned.repair.request.sequence);
