@@ -169,6 +169,48 @@ TEST_F(AccessTest, EndNeedsACommandThatReachedAServer) {
   EXPECT_EQ(finish_at(21s), (RuleCounts{{"match_ended_without_cause", 1}}));
 }
 
+TEST_F(AccessTest, StartMatchEndsAMatchIfItsEndMatchReachedNoServer) {
+  execute_command({4s, end_match}, {});
+  execute_command({5s, end_match, /*is_undo=*/true});
+  play_chunks(player, 45, 49);
+  report_notice(5500ms, PlayerNotice::ended);
+  EXPECT_THAT(finish_at(6s), IsEmpty());
+}
+
+TEST_F(AccessTest, StartMatchDoesNotExplainAnEarlierEnd) {
+  execute_command({4s, end_match}, {});
+  execute_command({21s, end_match, /*is_undo=*/true});
+  play_chunks(player, 45, end_index);
+  report_notice(20s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(22s), (RuleCounts{{"match_ended_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, StartMatchWithoutEndMatchExplainsNoEnd) {
+  execute_command({19s, end_match, /*is_undo=*/true});
+  play_chunks(player, 45, end_index);
+  report_notice(20s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(21s), (RuleCounts{{"match_ended_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, PlayerMayLearnTheEndOfItsMatchAfterADenial) {
+  execute_command({5s, revoke_accounts, false, {{player}}});
+  execute_command({5s, end_match});
+  execute_command({6s, end_match, /*is_undo=*/true});
+  report_notice(7s, PlayerNotice::access_denied);
+  report_notice(9s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(10s)["match_ended_without_cause"], 0);
+}
+
+TEST_F(AccessTest, BreakBeforeTheLastPlayExplainsNoEndAfterADenial) {
+  execute_command({1s, end_match});
+  execute_command({2s, end_match, /*is_undo=*/true});
+  play_chunks(player, 45, 100);
+  execute_command({10s, revoke_accounts, false, {{player}}});
+  report_notice(10500ms, PlayerNotice::access_denied);
+  report_notice(12s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(13s)["match_ended_without_cause"], 1);
+}
+
 TEST_F(AccessTest, PlayerMustStopAfterTheEndOfItsMatch) {
   execute_command({5s, end_match});
   play_chunks(player, 45, 103);
@@ -232,6 +274,18 @@ TEST_F(AccessTest, ViewerOfAnEarlierMatchGetsNoKeyThatIsUsedLater) {
   get_recorder().record_key_use({.key_id = 7, .time = 5s});
   get_recorder().record_key_use({.key_id = 8, .time = 7s});
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"expired_account_got_key", 1}}));
+}
+
+TEST_F(AccessTest, UseOfAKeyIsExcusedOnlyWhileTheOriginIsCutOffFromEveryRole) {
+  description.token_expiry_times[{player}] = 3s;
+  description.nodes[origin].outages = {{5500ms, 12s, OutageKind::partition},
+                                       {12s, never, OutageKind::partition, Role::edge}};
+  end_match_at_5_s();
+  for (const auto& [key_id, time] : {std::pair{7U, 7s}, {8U, 11s}, {9U, 15s}}) {
+    grant_key(4s, key_id);
+    get_recorder().record_key_use({.key_id = key_id, .time = time});
+  }
+  EXPECT_EQ(finish_at(8s)["expired_account_got_key"], 2);
 }
 
 TEST_F(AccessTest, ViewerOfAnEarlierMatchDoesNotPlayTheNext) {

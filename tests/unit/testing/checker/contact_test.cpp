@@ -146,6 +146,18 @@ TEST_F(GracePeriodTest, ASessionMayEndOnlyAfterALongerFault) {
   EXPECT_EQ(json["timeline"][12]["waiting"], 1);
 }
 
+TEST_F(GracePeriodTest, ChangeOfAccountWhileWaitingExcusesOnlySkipsWithALaterDeadline) {
+  freeze_player(11s);
+  exchange_update(11s, false);
+  get_node(player).record_notice(11s + path_rtt, PlayerNotice::waiting);
+  get_node(player).record_account(1);
+  trace_message(player, 11500ms, Direction::sent, edge, PlayerUpdate{.player_id = 2});
+  skip_chunks(11600ms, 110);
+  get_node(player).record_leave(11700ms);
+  find_violations();
+  EXPECT_EQ(json["excused"]["skips_between_accounts"], 14);  // Those of the chunks 96 to 109.
+}
+
 TEST_F(GracePeriodTest, LossesAreOneAbsenceOnlyIfNoRequestBetweenThemWasIgnoredOrOmitted) {
   const auto lose_contact = [&](Duration request_interval, Duration loss_interval) {
     freeze_player(5s);

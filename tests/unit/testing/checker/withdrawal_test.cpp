@@ -97,6 +97,25 @@ TEST_F(WithdrawalTest, ARefusalDoesNotExcuseARevocation) {
   EXPECT_EQ(json["players"]["evicted"], 1);
 }
 
+TEST_F(WithdrawalTest, BreakExcusesOnlyTheSessionsOfTheMatchThatItEnded) {
+  const auto count_revocations = [&](RunTime end_time) {
+    description.commands = {{end_time, ControlKind::end_match},
+                            {end_time + 200ms, ControlKind::end_match, /*is_undo=*/true}};
+    for (const std::uint32_t index : {0, 1}) {
+      for (const NodeIndex server : {origin, edge, second_edge, scheduler}) {
+        get_recorder().record_control_receipt(
+            {description.commands[index].time, server, index, /*is_confirmed=*/true});
+      }
+    }
+    grant_direct_stripes();
+    withdraw_direct_stripes();
+    return find_violations("admission")["direct_stripe_revoked"];
+  };
+  EXPECT_EQ(count_revocations(14s), 0);
+  EXPECT_EQ(count_revocations(-3s), 1);  // The session is in the next match.
+  EXPECT_EQ(count_revocations(16s), 1);
+}
+
 TEST_F(WithdrawalTest, AllowsAWithdrawalOnlyIfItsReplacementIsInPlace) {
   grant_direct_stripes();
   replace_stripes(14900ms);
