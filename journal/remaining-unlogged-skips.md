@@ -86,6 +86,13 @@ within 8 s, and the viewer meanwhile reads that the broadcast is interrupted, so
 
 Repeating the old totals in the next session, with the old lease as proof, would also cover a partition. It changes the protocol, and was not built.
 
+### Result
+
+On the same 740 seeds, 37 schedules failed before and 22 afterwards; the second run includes other changes of the roles. The 15 failures
+of the log, of access or of a delivered chunk became one: 343 skips one decodable chunk at 30% loss, which is not traced. Seed 118 was new, and
+is the checker's error above. These seeds guided the fixes, so the rate on new ones is higher: the two most frequent open causes below
+occurred in 3 of about 350 new severe schedules.
+
 ### Still open
 
 | Schedule | Trace |
