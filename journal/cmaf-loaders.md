@@ -48,7 +48,7 @@ share was 100.0%. Each cell is one run.
 | dash.js | 2.52, 2.51 | 1.52, 1.52 |
 
 One of these 16 runs had a stall: 412 ms in Firefox with Shaka Player and HLS, during the rollout. Nine further rollouts of that combination had
-none, so its cause is unknown. The players logged 0 to 9 skips in a run, which the CDN replaced. Before the buffer counted, 8 runs with a target of
+none, and neither had four later runs of all faults, so its cause is unknown. The players logged 0 to 9 skips in a run, which the CDN replaced. Before the buffer counted, 8 runs with a target of
 1.5 s and no fault had a p99 of 1.41 to 1.68 s.
 
 ## A test that measured Shaka Player

@@ -48,4 +48,5 @@ Edges receive as many datagrams as before, within 1.5%. Of 90 schedules with `--
 after, with 91 and 128 skips, and nodes replaced 13% more stripes. The preliminary trial lengthens a recovery by one trial. Of 30 default schedules from 72,000, one broke a rule in each.
 
 These runs had a version that probed at peaks on every lightly loaded node. It changed the course of `BacklogTest.LossOfMostFeedStripes`, whose uplinks never queue, and four
-players starved. A link without a queue now keeps its earlier probes. The final version gave 12.5 to 20.1 ms in nine runs on real processes.
+players starved. A link without a queue now keeps its earlier probes. The final version gave 12.5 to 20.1 ms in nine runs on real processes. On `match-day` with
+seeds 9111 to 9114, it carried 398.8 viewers against 399.0, with 1,244 Mbps of fog traffic against 1,245, and 1 skipped chunk against 6.
