@@ -173,7 +173,9 @@ def test_no_path_is_served_without_a_valid_token(small_cluster):
         assert gateway.get_status(base_path + path, device_id=2) == 401
         assert gateway.open_target(base_path + path, method="OPTIONS").read() == b""
     assert {gateway.get_status(base_path + path) for path in ("/", "/status.json")} == {404}
-    response = gateway.open_target(f"/stream.m3u8?b=%31&access_token={token}&a&access%5Ftoken={token}")
+    response = gateway.open_target(
+        f"/stream.m3u8?b=%31&access_token={token}&a&access%5Ftoken={token}"
+    )
     assert response.headers["Location"] == f"{base_path}/stream.m3u8?b=%31&a"
     assert response.headers["Access-Control-Allow-Origin"] == "*"
     gateway.assert_log_has_no_secret(token, base_path, *invalid_tokens[2:])
