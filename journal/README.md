@@ -53,6 +53,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [repair-policy](repair-policy.md): Repair as small policies, and the gain of each. *Replaced in part* by [deadline-guard](deadline-guard.md).
 - [repair-timing](repair-timing.md): Telling a lost stripe from a slow one.
 - [scattered-loss](scattered-loss.md): Short faults that lose a part of the packets.
+- [first-picture](first-picture.md): Starting a join at the newest keyframe, and why slow lines set the p99.
 - [accounting-for-gaps](accounting-for-gaps.md): Logging every skip, even across origin restarts. *Replaced in part* by [deadline-guard](deadline-guard.md).
 - [pause-detection](pause-detection.md): Why the driver, and not each role, detects that a process was paused.
 - [failover-and-outages](failover-and-outages.md): The failover bugs that the first random fault schedules found.

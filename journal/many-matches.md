@@ -26,6 +26,7 @@ The page reloaded, which took 1.25 s. Now the module replaces its player and kee
 We did not move one session between streams: its lease, keys, receipts and playback log all belong to one match, and a new session costs one handshake.
 
 Eighteen changes in Chromium on a busy machine took 72 to 1,035 ms to the first frame, with a median of 590. The target of 500 is missed. Six took under 270 ms, and we suppose that the others waited for a keyframe.
+[They did](first-picture.md#a-change-of-match).
 
 ## What still grows
 
