@@ -92,7 +92,7 @@ rate. A raise reserves 15% of its stream while fog slots are idle, and raises on
   and up to 8 hellos a second, and the edge answers 2.6. Feeds stall, every source becomes suspect, and the offers come too late.
   We tried deciding on two lost sources alone, sending no repairs while waiting for the offer, and changing the direct stripes at
   most twice a second: 77 to 78% still skipped, so none was kept. The switch must either need no answer from the edge, with the offer
-  sent in advance, or players must limit their updates and hellos while their edge is slow.
+  sent in advance, or players must limit their updates and hellos while their edge is slow. [Both were built later](request-surge.md).
 - **Secondary stripes for every refused player on the lowest rendition.** After all nodes lacked CPU time for 1.1 s, players that had always been there asked the late nodes
   for more, and `transient-fog-cpu-limit` skipped 14% of its chunks instead of 0.3%. The test did not notice, because it is expected to fail that rule. We first suspected the
   step down itself, but without it 6% were still skipped. Now only a lowered player asks.
