@@ -96,6 +96,9 @@ One skip of the 50% case broke `no_second_edge_asked`, and the instant loss brok
 The gain is no artefact of small shares of a core: with 2,400 viewers at two sites, a cut of 20% made 0.3% skip. `million.toml` with 10 sites and 2,160 viewers
 had 97.8% without a skip, and its dead site added none. Both runs had only the first four steps of the table.
 
+`match-day-real-servers.toml` at `--scale 0.25`, seed 5102, breaks no promise and has no skip. It has 2.58 requests for each viewer and second, and 5.2 in the worst
+second; the targets are 2 and 5. Its cut of 5% is a surge, so the mean bitrate falls to 2.4 Mbps for some seconds. It was not run at full size.
+
 ## Open
 
 - **A loss late in the keyframe interval.** The players have released the keyframe, so the edge must supply the rest of the old rendition to all of them. With keyframes
@@ -103,5 +106,5 @@ had 97.8% without a skip, and its dead site added none. Both runs had only the f
 - **All fog nodes lost,** with a lowest rendition of 300 kbps: 36 to 68% of the chunks are on time in the next 7 s. All cores are saturated, because a chunk is 20 datagrams however small it
   is. By calculation they take 94 of a viewer's 145 µs, before any request. Several stripes in one datagram would remove that.
 - **The return.** 10 s after the nodes return, the bitrate is at 81% of its earlier value.
-- **Requests** are about 2 for each viewer and second once all have joined, of which 0.2 renew the second channel. Whole runs have 2.8 to 3.8, and 4.5 to 8.4 in the worst second of a failure.
+- **Requests** are about 2 for each viewer and second once all have joined, of which 0.2 renew the second channel. Whole runs have 2.6 to 3.8, and 4.5 to 8.4 in the worst second of a failure.
 - **Joins of 4,000 a second at a site** leave some unanswered for over 5 s. The kickoff's peak is 1,490.
