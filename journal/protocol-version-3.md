@@ -16,9 +16,11 @@ now answers that the fleet is awake, so the node opens a channel and is refused.
 node logs every denial as a refused token. The enrolment service gives a renewable token
 only on request, because 0.3.0 reported it as another node's.
 
-The recordings of `bb1ba53` still hold chunks, subscriptions, probes and signed documents. The comparison of the message
-schema with that release is deleted, and so is the rehearsal of a rolling upgrade. **Before 0.4.0 is released, restore that
-comparison from commit `4d55b242` with new recordings.**
+The comparison of the message schema with the last release was deleted while the format changed, and so was the rehearsal of a
+rolling upgrade. The comparison is restored with recordings of 0.4.0, in `tests/fixtures/protocol-3/`, which now include a signed
+index record. The new recordings of chunks, subscriptions, probes and signed documents equal those of the second 0.1.0 byte for byte.
+A changed field number in the recorded schema fails the test. Receipts' MACs, queue tickets and gossip have no recording, and the
+rehearsal needs a second release of this protocol.
 
 A wrong guess about build time: a full build takes 100 CPU-minutes, and 60% of a file's time is in the compiler's front end,
 but a precompiled header saved only 3 to 30% on four files. It was dropped.

@@ -4,7 +4,7 @@ include(GoogleTest)
 add_library(abort_on_invariant OBJECT support/abort_on_invariant.cpp)
 target_link_libraries(abort_on_invariant PRIVATE fogrelay_base)
 
-set(release_directory ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/protocol-bb1ba53)
+set(release_directory ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/protocol-3)
 
 # unit/ mirrors src/. The tests of each component become the executable <component>_tests, linked
 # with fogrelay_<component>. A CMakeLists.txt in their directory can add dependencies.

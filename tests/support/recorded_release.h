@@ -1,4 +1,4 @@
-// Messages that release bb1ba53 encoded, from tests/fixtures/protocol-bb1ba53.
+// Messages that release 0.4.0 encoded, from tests/fixtures/protocol-3.
 #pragma once
 
 #include <fmt/format.h>
@@ -11,8 +11,8 @@
 
 namespace fogrelay {
 
-// The file of one test. Each line is a message in hexadecimal. In a checkout of a new release, run
-// the test with FOGRELAY_RECORD=1 to write the file.
+// The file of one test. Each line is a message in hexadecimal. For the first release of a new
+// protocol version, run the test with FOGRELAY_RECORD=1 to write the file.
 class RecordedRelease {
  public:
   explicit RecordedRelease(const std::string& name) {

@@ -1,5 +1,5 @@
-// Holds the formats and key derivations that protocol version 3 shares with version 2 to release
-// bb1ba53: this build must write the bytes that the release wrote, and must accept those bytes.
+// Holds the packet formats and key derivations to release 0.4.0, in both directions: this build
+// must write the bytes that the release wrote from the same input, and must accept those bytes.
 #include <gmock/gmock.h>
 
 #include "support/random_packets.h"
@@ -13,12 +13,13 @@
 #include "transport/subscription_packet.h"
 #include "wire/catalog.h"
 #include "wire/coding/erasure_code.h"
+#include "wire/index_record.h"
 #include "wire/rtp_payload.h"
 
 namespace fogrelay::inline transport {
 namespace {
 
-class ReleasedPacketsTest : public testing::Test {
+class ReleasedPacketsTest : public testing::Test, public ChannelListener {
  protected:
   void TearDown() override { EXPECT_EQ(message_index, release.get_messages().size()); }
 
@@ -32,6 +33,41 @@ class ReleasedPacketsTest : public testing::Test {
   }
   Bytes replay_datagram() { return replay_message(network.take_datagrams().at(0).bytes); }
 
+  void handle_open(TimePoint /*now*/, PeerIndex /*peer*/) override {}
+  void handle_close(TimePoint /*now*/, PeerIndex /*peer*/) override {}
+  void handle_message(TimePoint /*now*/, PeerIndex peer, ByteView message) override {
+    server->send_message(peer, message);
+  }
+
+  // Opens a channel, and returns how many of two messages the server has echoed.
+  int replay_channel(PeerRole role, const std::string& token, const Bytes& lease = {}) {
+    ServerConfig config{.keys = make_key_ring(secret)};
+    config.verify_viewer_token = [](std::string_view text, Duration /*wall_time*/) {
+      return text == "valid" ? TokenVerdict{"viewer"} : DenialCause::expired;
+    };
+    Random server_random{expand_test_seed(3)};
+    Random client_random{expand_test_seed(4)};
+    RecordingNetwork client_network;
+    server.emplace(config, ChannelServerOptions{}, network, *this, server_random);
+    ClientIdentity identity{role, token, derive_server_public_key(secret), client_random};
+    identity.lease = lease;
+    ChannelClient client{identity, client_network, address};
+    int echo_count = 0;
+    for (const std::string_view text : {"first", "second"}) {
+      client.send_message(now, to_byte_view(text));
+      while (!client_network.datagrams.empty()) {
+        for (const SentDatagram& datagram : client_network.take_datagrams())
+          server->handle_datagram(now, address, replay_message(datagram.bytes));
+        for (const SentDatagram& datagram : network.take_datagrams()) {
+          const auto reply = client.handle_datagram(now, replay_message(datagram.bytes));
+          echo_count += reply && to_string_view(*reply) == text ? 1 : 0;
+        }
+      }
+    }
+    server.reset();
+    return echo_count;
+  }
+
   RecordedRelease release{testing::UnitTest::GetInstance()->current_test_info()->name()};
   std::size_t message_index = 0;
   TimePoint now{100s};
@@ -40,7 +76,16 @@ class ReleasedPacketsTest : public testing::Test {
   Key128 tag_key = truncate_key(secret);
   Address address = Address::from_ipv4(0x0a000001, 7000);
   RecordingNetwork network;
+  std::optional<ChannelServer> server;
 };
+
+TEST_F(ReleasedPacketsTest, Channels) {
+  EXPECT_EQ(replay_channel(PeerRole::fog, issue_fog_token(secret, 42)), 2);
+  EXPECT_EQ(replay_channel(PeerRole::server, derive_server_token(secret)), 2);
+  EXPECT_EQ(replay_channel(PeerRole::viewer, "valid"), 2);
+  const Bytes lease = replay_message(issue_lease(secret, {7, 200s, 300s, {1}, {2, 4}, 8, 90s, 9}));
+  EXPECT_EQ(replay_channel(PeerRole::viewer, "expired", lease), 2);
+}
 
 TEST_F(ReleasedPacketsTest, Chunks) {
   const ContentKey key = derive_content_key(secret, {1}, 5);
@@ -109,9 +154,37 @@ TEST_F(ReleasedPacketsTest, SubscriptionsAndProbes) {
   EXPECT_EQ(parse_path_probe_reply(replay_datagram()), 77);
 }
 
-TEST(ReleasedCheckInTest, HasNoProtocolVersion) {
-  EXPECT_EQ(
-      parse_check_in(RecordedRelease{"CheckIns"}.get_messages().at(0)).value().protocol_version, 0);
+TEST_F(ReleasedPacketsTest, CheckIns) {
+  const std::string token = issue_fog_token(secret, 42);
+  const Bytes request =
+      replay_message(write_check_in({42, 2, 3s, BoxState::idle, "0.4.0", 4}, token));
+  EXPECT_TRUE(verify_check_in(request, token));
+  EXPECT_EQ(parse_check_in(request).value().version, "0.4.0");
+  EXPECT_EQ(parse_check_in(request).value().protocol_version, 3);
+  const Bytes reply = replay_message(write_check_in_reply({true, false, true}, token, request));
+  EXPECT_TRUE(open_check_in_reply(reply, token, request).value().is_duplicate);
+}
+
+TEST(ReleasedCheckInTest, OfProtocol2HasNoProtocolVersion) {
+  std::ifstream file{RELEASE_DIRECTORY "/CheckInOfProtocol2.hex"};
+  std::string line;
+  std::getline(file, line);
+  EXPECT_EQ(parse_check_in(decode_hex(line)).value().protocol_version, 0);
+}
+
+TEST_F(ReleasedPacketsTest, IndexRecords) {
+  const IndexRecord record{.track_id = {1},
+                           .id = RecordId::from_parts(9, 2),
+                           .previous_id = RecordId::from_parts(9, 1),
+                           .first_sequence = SequenceNumber::from_parts(9, 100),
+                           .predecessor = SequenceNumber::from_parts(9, 99),
+                           .wall_time = 12s,
+                           .match = {2, 4},
+                           .key_id = 5};
+  const Bytes signed_bytes =
+      replay_message(sign_record(record, derive_signing_key(signing_seed)).signed_bytes);
+  EXPECT_TRUE(verify_record(parse_record(signed_bytes).value(),
+                            std::vector<Key256>{derive_origin_public_key(signing_seed)}));
 }
 
 TEST_F(ReleasedPacketsTest, SignedDocuments) {

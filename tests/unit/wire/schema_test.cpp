@@ -1,4 +1,5 @@
-// Holds the codec to messages.proto, with libprotobuf as the reference implementation.
+// Holds the codec to messages.proto, with libprotobuf as the reference implementation, and
+// both to the schema and the recorded messages of release 0.4.0.
 #include <google/protobuf/descriptor.pb.h>
 #include <google/protobuf/dynamic_message.h>
 #include <gtest/gtest.h>
@@ -9,6 +10,7 @@
 
 #include "base/random.h"
 #include "message_names.h"
+#include "support/recorded_release.h"
 #include "wire/codec.h"
 
 namespace fogrelay::inline wire {
@@ -21,6 +23,7 @@ using protobuf::Reflection;
 
 // Two bool fields then differ in some sample, except with a probability of 2^-64.
 constexpr int sample_count = 64;
+constexpr int recorded_sample_count = 4;
 
 // Gives a member and the field of the same name the same random value. A generator throws
 // std::runtime_error if their types differ.
@@ -142,9 +145,17 @@ class Schema {
     if (file_ == nullptr) throw std::runtime_error{std::string{descriptor_path} + " is invalid"};
   }
 
+  [[nodiscard]] const protobuf::FileDescriptor& get_file() const { return *file_; }
   std::unique_ptr<protobuf::Message> create_message(const std::string& name) {
     return std::unique_ptr<protobuf::Message>{
         factory_.GetPrototype(file_->FindMessageTypeByName(name))->New()};
+  }
+  // Returns the fields of `bytes` that this schema has, as text.
+  std::string format_known_fields(const std::string& name, ByteView bytes) {
+    const auto message = create_message(name);
+    EXPECT_TRUE(message->ParseFromString(std::string{to_string_view(bytes)})) << name;
+    message->DiscardUnknownFields();
+    return message->DebugString();
   }
 
  private:
@@ -159,6 +170,7 @@ class SchemaTest : public testing::Test {
   // of Variant, or an envelope around it.
   template <typename Variant>
   void expect_same_encoding(const std::string& name, const auto& encode, const auto& decode) {
+    RecordedRelease release{name};
     boost::mp11::mp_for_each<Variant>([&]<typename Struct>(const Struct& /*alternative*/) {
       for (int index = 0; index < sample_count && !HasFailure(); ++index) {
         Variant value = Struct{};
@@ -175,6 +187,7 @@ class SchemaTest : public testing::Test {
                                    *reflection->MutableMessage(oneof, field));
 
         const std::string encoded{to_string_view(encode(value))};
+        if (index < recorded_sample_count) release.record_message(to_byte_view(encoded));
         const auto parsed = schema.create_message(name);
         ASSERT_TRUE(parsed->ParseFromString(encoded)) << field->name();
         ASSERT_EQ(parsed->DebugString(), expected->DebugString());
@@ -184,11 +197,41 @@ class SchemaTest : public testing::Test {
         EXPECT_EQ(decoded ? to_string_view(encode(*decoded)) : "", encoded) << field->name();
       }
     });
+
+    // This build decodes each message of the release, and the release reads the same values back.
+    EXPECT_FALSE(release.get_messages().empty());
+    for (const Bytes& recorded : release.get_messages()) {
+      const std::string expected = released_schema.format_known_fields(name, recorded);
+      const std::optional<Variant> decoded = decode(recorded);
+      ASSERT_TRUE(decoded) << expected;
+      EXPECT_EQ(released_schema.format_known_fields(name, encode(*decoded)), expected);
+    }
   }
 
   Schema schema{DESCRIPTOR_PATH};
+  Schema released_schema{RELEASED_DESCRIPTOR_PATH};
   SampleGenerator generator;
 };
+
+// Names are compared too: a number that got another meaning would still decode.
+TEST_F(SchemaTest, EveryReleasedFieldAndEnumeratorKeepsItsNameNumberAndType) {
+  const protobuf::FileDescriptor& released = released_schema.get_file();
+  const protobuf::DescriptorPool& pool = *schema.get_file().pool();
+  for (int type_index = 0; type_index < released.message_type_count(); ++type_index) {
+    const protobuf::Descriptor& type = *released.message_type(type_index);
+    for (int index = 0; index < type.field_count(); ++index) {
+      const Field* field = pool.FindFieldByName(type.field(index)->full_name());
+      EXPECT_EQ(field ? field->DebugString() : "", type.field(index)->DebugString()) << type.name();
+    }
+  }
+  for (int type_index = 0; type_index < released.enum_type_count(); ++type_index) {
+    const protobuf::EnumDescriptor& type = *released.enum_type(type_index);
+    for (int index = 0; index < type.value_count(); ++index) {
+      const auto* value = pool.FindEnumValueByName(type.value(index)->full_name());
+      EXPECT_EQ(value ? value->DebugString() : "", type.value(index)->DebugString());
+    }
+  }
+}
 
 TEST_F(SchemaTest, ControlMessagesMatchTheProtoFile) {
   const auto encode = [](const ControlMessage& message) {
