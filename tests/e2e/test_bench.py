@@ -374,7 +374,7 @@ def test_dilated_run_waits_for_a_stalled_swarm_and_matches_the_simulator(tmp_pat
 
 @pytest.mark.parametrize(
     "routing",
-    [[], ["--gateway"], ["--gateway", "--time-dilation", "1.5"]],
+    [[], ["--gateway"], ["--gateway", "--time-dilation", "1.5", "--max-lag-ms", "5"]],
     ids=["direct", "gateway", "dilated"],
 )
 @pytest.mark.real_time

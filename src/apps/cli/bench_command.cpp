@@ -97,6 +97,12 @@ void add_distributed_options(CLI::App& command, BenchArguments& arguments) {
       ->add_flag("--gateway", sockets.uses_gateway,
                  "Bundle all traffic between hosts, over two hops; for more than about 50 hosts")
       ->needs(hosts);
+  group
+      ->add_option_function<int>(
+          "--max-lag-ms", [&sockets](int milliseconds) { sockets.max_lag = milliseconds * 1ms; },
+          "With --time-dilation, the clock waits for a thread that is this far behind; default: 6")
+      ->check(CLI::Range(3, 100))
+      ->needs(hosts);
   CLI::Option* merge = group
                            ->add_flag("--merge", arguments.is_merge,
                                       "Run nothing; build the report from --record-dir")

@@ -20,6 +20,10 @@ struct SocketsOptions {
   // See gateway.h. It is off because it adds up to 15 ms between hosts, and a lost host takes other
   // hosts' traffic with it. Turn it on beyond about 50 hosts; see journal/scale-out.md.
   bool uses_gateway = false;
+  // With time dilation, the clock waits for a shard that is this far behind. The default is below
+  // the lateness of a valid run. Raise it beyond about ten hosts, where some host is always
+  // stalled; see journal/million-viewers.md.
+  Duration max_lag = 6ms;
 };
 
 class Deployment {

@@ -8,11 +8,9 @@
 namespace fogrelay::swarm {
 namespace {
 
-// It bounds every shard's lateness, so it is below the limit of a valid run.
-constexpr Duration max_shard_lag = 6ms;
 constexpr Duration tick_duration = 200us;  // Of the harness's time.
 // These four are real durations.
-constexpr Duration max_real_tick_duration = 2ms;
+constexpr Duration max_real_tick_duration = 5ms;
 constexpr Duration stall_timeout = 60s;
 constexpr Duration final_broadcast_duration = 1s;
 constexpr Duration follower_poll_timeout = 100ms;
@@ -51,13 +49,14 @@ class Pacer {
       real_time += scale_duration(step, dilation);
       const auto slowest = std::ranges::min_element(host_times_, {}, &HostProgress::time);
       const auto slowest_host = static_cast<HostIndex>(slowest - host_times_.begin());
-      const Duration lost_step = std::min(step, get_time() + step - slowest->time - max_shard_lag);
+      const Duration lost_step =
+          std::min(step, get_time() + step - slowest->time - options_.max_lag);
       const checker::RunTime run_time = host_.plan.to_run_time(get_time());
       if (lost_step > 0us && run_time >= 0us) {
         holds[{slowest_host, slowest->slowest_thread_index, run_time / 1s}] +=
             dilation * to_seconds(lost_step);
       }
-      set_time(std::min(get_time() + step, slowest->time + max_shard_lag), slowest_host);
+      set_time(std::min(get_time() + step, slowest->time + options_.max_lag), slowest_host);
       broadcast_time();
     }
     const TimePoint end_time = posix::get_monotonic_time() + final_broadcast_duration;
