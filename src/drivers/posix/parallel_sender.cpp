@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t batch_datagram_count = 64;
 constexpr std::size_t batch_task_size = 64'000;     // Smaller tasks share a batch.
-constexpr std::size_t max_batches_per_thread = 16;  // About 5 ms of work.
+constexpr std::size_t max_batches_per_thread = 8;  // 3 to 7 ms of work.
 // With too little CPU time, far fewer batches delay feeds and probes as much.
 constexpr Duration max_queue_delay = 4ms;
 // The caller sends nothing while input has waited for this long, up to a multiple of those limits.
