@@ -181,6 +181,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [sender-alone](sender-alone.md): Measuring a server without its clients' kernel work, AES-GCM without EVP, and memory.
 - [match-day-load](match-day-load.md): Match day's repair requests on a real edge, and where it saturates.
 - [edge-threads](edge-threads.md): Sockets, WebRTC and decryption on many threads around one that decides, and prefetches that the compiler deleted.
+- [edge-request-cost](edge-request-cost.md): Where an edge's time goes, and a backlog that makes repairs share send calls.
 - [edge-cpu-shortage](edge-cpu-shortage.md): Four feedback loops of an edge with half its CPU time.
 - [server-cpu-model](server-cpu-model.md): CPU time for simulated servers, and its calibration.
 - [site-cores](site-cores.md): Several chunks in one send call, the input thread, AF_XDP, and a site with half its CPU time.
@@ -297,7 +298,7 @@ model testers and a code review made at that commit.
 - [duplicate-repairs-congest-narrow-lines](bugs/duplicate-repairs-congest-narrow-lines.md): A viewer who falls behind on a narrow line can keep skipping, because two edges send each late chunk. *Open.*
 - [earlier-decline-admits-old-keyframe](bugs/earlier-decline-admits-old-keyframe.md): A player switched to a keyframe that was too old to request, because it had declined another offer long before.
 - [servers-saturate-on-match-day](bugs/servers-saturate-on-match-day.md): Servers with the real programs' CPU time collapse on match day.
-- [edge-sheds-repairs-in-a-peak](bugs/edge-sheds-repairs-in-a-peak.md): On six cores, an edge can shed a third of the repairs in a peak. *Open.*
+- [edge-with-half-its-cpu-time](bugs/edge-with-half-its-cpu-time.md): With half its CPU time, an edge can deliver under 45% and delay its feeds. *Open.*
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load.
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
 - [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lost their order among themselves.

@@ -95,6 +95,8 @@ Three alternating rounds of `make bench` on an idle 32-vCPU AMD EPYC, each commi
 Beyond saturation the feeds stay whole, but the answered repairs fall, to 110,000 to 180,000 of 800,000. We do not know how much of that is the clients, whose 14 threads are nearly full there.
 The simulator's costs are the Xeon's, so they overstate this machine's limit on six cores by about 60%.
 
+[A later entry](edge-request-cost.md) found the cause, and meets these targets without such shards.
+
 ## What is left
 
 - Every 250 ms, the renditions' survey and limits scan all sessions: 7 ms for 40,000.

@@ -62,6 +62,20 @@ took 110 µs for the channel, which served as the scale, and 65 µs for DTLS.
 The costs alone did not stop the collapse of a kickoff, which began with handshakes. The model therefore also got the real priorities: servers' packets first, shedding after 50 and
 200 ms, key exchanges on idle cores, and delayed SCTP acknowledgements. It drops a key exchange beyond a backlog of 0.2 s of one core, and does not delay the others.
 
+## The cheaper edge
+
+[The edge's later changes](edge-request-cost.md) left the costs as they were, because the program on the EPYC has only now become about as cheap as the model. The model's figures are by calculation.
+
+| | Real, EPYC | Model |
+|---|---|---|
+| A repair with a send call of its own, µs | 9.5 | 9.4 |
+| Match day's steady phase, cores | 3.6 to 3.8 | 3.0 |
+| Six cores: repairs a second that are all answered | 400,000; the next step was 500,000 | 480,000 without shared calls: at most +20% |
+| The most that are answered, in one run | 471,000 | About 540,000, where input takes its half of the time: +15% |
+| The role's thread saturates at | 716,000 to 780,000 | 726,000 |
+
+The simulated edge shares send calls between repairs, since the role does that. It still pays a call for each delayed acknowledgement. No simulation has offered it this load.
+
 ## Wrong guesses
 
 - **A message costs by its size.** At 0.04 µs a byte, statuses with a catalog and a lease cost tens of microseconds, and a simulated edge saturated with 300 of its 1,000 viewers.

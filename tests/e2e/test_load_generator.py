@@ -82,11 +82,18 @@ requires_full_site = pytest.mark.skipif(
 
 
 @requires_full_site
-@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-sheds-repairs-in-a-peak.md")
 def test_edge_on_six_cores_answers_the_repairs_of_a_peak(tmp_path):
     report = run_benchmark_script(tmp_path, "site_match_day_sender_only")
-    if (answered_fraction := report["match_day_answered_repair_fraction"]) < 0.999:
-        raise OpenBugError(f"answered_fraction is {answered_fraction}")
+    assert report["match_day_answered_repair_fraction"] >= 0.999
+
+
+@requires_full_site
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-with-half-its-cpu-time.md")
+def test_edge_with_half_its_cpu_time_carries_match_day(tmp_path):
+    case_name = "site_match_day_half_cpu_sender_only"
+    [figures] = run_benchmark_script(tmp_path, case_name)["runs"][case_name]
+    if figures["shortage_delivered_fraction"] < 0.45 or figures["recovery_s"] > 2:
+        raise OpenBugError(f"{case_name} gave {figures}")
 
 
 @requires_full_site
