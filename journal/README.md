@@ -730,5 +730,6 @@ model testers and a code review made at that commit.
 - [origin-and-access-under-faults](reports/origin-and-access-under-faults.md): A record of origins and viewers under random faults, checked against the promises.
 - [last-test-review](reports/last-test-review.md): The third review of changed tests.
 - [final-test-review](reports/final-test-review.md): The fourth review of changed tests and checker rules.
+- [test-review-of-0.4.0](reports/test-review-of-0.4.0.md): The last changes of tests and checker rules in 0.4.0, and the content key across a restart.
 - [local-hosts](reports/local-hosts.md): The faults of separate machines, on one machine.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
