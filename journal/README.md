@@ -172,6 +172,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.
 - [first-use](first-use.md): Following the manual on fresh machines.
+- [manual-of-0.4.0](manual-of-0.4.0.md): What a check of the manual found, a longer delay after failures, and the names that remain.
 - [reading-the-manual](reading-the-manual.md): What confused a model that deployed a cluster from the manual alone.
 
 ## Performance
@@ -717,6 +718,7 @@ model testers and a code review made at that commit.
 
 ## Reports of past runs
 
+- [results-before-0.4.0](reports/results-before-0.4.0.md): The results of releases 0.1.0 to 0.3.0.
 - [scenarios](reports/scenarios.md): Scenarios in the simulator and on sockets.
 - [performance](reports/performance.md): The cost of each role, beside comparable programs.
 - [scale](reports/scale.md): Runs on several machines.
