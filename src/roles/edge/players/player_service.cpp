@@ -18,13 +18,12 @@ constexpr PeerIndex access_slice_count = 10;
 constexpr Duration surge_refusal_duration = 800ms;
 // Of the playout deadline. A longer backlog needs capacity that later joins cannot take.
 constexpr double short_backlog_ratio = 0.25;
+// A longer backlog may wait this long for those of earlier joins.
+constexpr Duration max_catch_up_wait = 100ms;
 
-// The capacity that remains for a join's `backlog`. See journal/first-picture.md.
-ByteRate get_catch_up_rate(const EdgeContext& context, Duration backlog) {
-  const Ledger& ledger = context.ledger;
+// The capacity that remains for a join's backlog. See journal/first-picture.md.
+ByteRate get_catch_up_rate(const Ledger& ledger, bool is_short) {
   const StripeUsage<ByteRate>& rates = ledger.get_rates();
-  const bool is_short =
-      backlog <= scale_duration(context.settings.playout_deadline, short_backlog_ratio);
   const ByteRate later_rate = is_short ? ByteRate{} : clamp_to_positive(ledger.get_headroom());
   // What new players cannot get from fog nodes becomes direct stripes, which precede catch-up.
   const ByteRate idle_fog_rate = clamp_to_positive(rates.supply - rates.fog);
@@ -531,8 +530,16 @@ bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, Sequ
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
   const Duration backlog = std::distance(chunks.lower_bound(start), chunks.end()) *
                            track.meter.get_planning_cost().chunk_interval;
+  const bool is_short =
+      backlog <= scale_duration(context_.settings.playout_deadline, short_backlog_ratio);
+  // Long backlogs that saturate the edge delay the searches of other joins, and with them the next
+  // admissions.
+  if (!is_short &&
+      (queue_.get_admissible_count() > 0 || catch_up_end_time_ > now + max_catch_up_wait)) {
+    return false;
+  }
   const double spare_stripe_count =
-      get_catch_up_rate(context_, backlog) / context_.ledger.get_stripe_rate(track.id);
+      get_catch_up_rate(context_.ledger, is_short) / context_.ledger.get_stripe_rate(track.id);
   if (spare_stripe_count < 1) return false;
   const TimePoint end_time = std::max(now, catch_up_end_time_) +
                              scale_duration(backlog, data_stripe_count / spare_stripe_count);
