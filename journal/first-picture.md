@@ -48,8 +48,22 @@ In the simulator, on seeds 5101, 5102 and 5103. Before is 7025f2c6. After is 4ea
 
 The target is missed on two seeds. In a trace of seed 5103, 9 of the 13 joins above 0.5 s had slow lines, and the median of all was 62 ms.
 
+| Other cases | First play p99 before, ms | After | Also |
+|---|---|---|---|
+| Keyframes every 2 s, scale 0.1, two seeds | 1,717, 1,445 | 1,230, 1,227 | The same carried, and no skip. The played share before the cut fell by 1.7 and 1.1 points |
+| The servers' CPU budget, scale 0.25, keyframes every second, the first 36 s | 815, 743, 790 | 599, 609, 615 | Carried within one. One viewer skipped. The wait's p99 rose from 0.96 to 1.13 s |
+
 Of 90 new random schedules, two fail, and both fail before the change too. A kickoff that is four times as steep saturates the edges with catch-up. No viewer
 skipped in it, and the p99 stayed at 0.9 s.
+
+## What the full test suite found
+
+`edge-only-surge` carried 454 instead of at least 471. Long backlogs saturated the edges, and viewers without fog nodes then took the reserve. A long backlog
+is now granted only while no join waits, and earlier ones will be sent within 100 ms. On seed 2, 389 were admitted without this rule, 447 and 430 with each
+half, 494 with both, and 497 before the new start. With it, the first 36 s of `match-day.toml` have a p99 of 443 ms on one seed. The results above precede it.
+
+**Open.** In the scenario of `test_control_traffic_keeps_no_viewer_below_its_entitlement`, a slow line stays on the lowest rendition on 11 of 54 seeds, and did on
+5 before. Carried viewers rose from 37 to 42. No single rule of this entry explains it: without the rule for urgent retries, it is 8 of 54.
 
 ## What failed
 
