@@ -14,6 +14,7 @@ from cluster import Cluster
 from flv_streams import FLV_HEADER, read_flv_frames
 from media_streams import (
     FFMPEG,
+    FRAME_RATE,
     H264,
     HEVC,
     KEYFRAME_INTERVAL,
@@ -135,6 +136,8 @@ class TsBroadcast(Broadcast):
         size_before_fault = len(self.encoder.sent_bytes)
         self.encoder.start_sending(frames)
         try:
+            # A join starts at the edge's newest keyframe, which must be later than frames[0].
+            self.wait_for_frames(frames[: KEYFRAME_INTERVAL + 1], size_before_fault)
             late_joiner = self.add_late_joiner()
         finally:
             self.encoder.stop_sending()
@@ -144,6 +147,18 @@ class TsBroadcast(Broadcast):
         late_joiner.stop()
         assert_output_shows(late_joiner, source_hashes)
         self.assert_hls_shows(source_hashes)
+
+    def wait_for_frames(self, frames, input_offset):
+        """Waits until the viewer's output ends after `frames`, which start at `input_offset`."""
+        end_offset = input_offset + sum(map(len, frames))
+
+        def has_passed_frames():
+            tail = self.viewer.output_path.read_bytes()[-20 * PACKET_SIZE :]
+            return tail in self.encoder.sent_bytes[end_offset:]
+
+        # The earlier input may be a copy of the same bytes.
+        self.wait_for_video(self.viewer, 0.1)
+        wait_until(has_passed_frames, f"output beyond input offset {end_offset}")
 
     def assert_output_is_current(self, player):
         assert_output_is_suffix(player, self.encoder.sent_bytes)
@@ -162,6 +177,9 @@ class FlvBroadcast(TsBroadcast):
 
     def read_frames(self, path, _codec=None):
         return read_flv_frames(path)
+
+    def wait_for_frames(self, frames, _input_offset):
+        self.wait_for_video(self.viewer, len(frames) / FRAME_RATE)
 
     def assert_output_is_current(self, player):
         def is_suffix():
