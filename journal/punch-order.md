@@ -44,7 +44,8 @@ The order is arranged, and not enforced. One pair of player and node still fails
 - the outer of two NATs tracks, because a TTL of 2 opens only the inner one. The node could raise the TTL while the ICMP
   error comes from a private address.
 
-`test_player_reaches_nodes_that_punch_late` stops the nodes until the tickets are out. It passes if their router drops unsolicited packets, and is expected to
+`test_player_reaches_nodes_that_punch_late` delays the scheduler's packets to the nodes by 0.4 s. Its first form stopped the nodes until the scheduler
+had issued a ticket, which could be another player's, so on a busy machine they resumed too early. It passes if their router drops unsolicited packets, and is expected to
 fail if it tracks them. The test of the routers now gives its nodes a real-time priority, since it has no spare nodes to take. Two designs would enforce the order for
 native players, and neither is built:
 

@@ -23,6 +23,10 @@ def open_device(namespace):
 
 
 def forward_packets(source, destination, delay_s):
+    # An inherited pipe would keep its reader, for which pytest waits at its exit, from seeing EOF.
+    low, high = sorted((source, destination))
+    for first, end in ((3, low), (low + 1, high), (high + 1, os.sysconf("SC_OPEN_MAX"))):
+        os.closerange(first, end)
     queue = collections.deque()
     while True:
         timeout_s = max(0, queue[0][0] - time.monotonic()) if queue else None
@@ -32,12 +36,18 @@ def forward_packets(source, destination, delay_s):
             os.write(destination, queue.popleft()[1])
 
 
-def add_distant_home(internet, round_trip_s):
-    """One for each `internet`. The delay applies to IPv4 until this process exits."""
+def add_distant_home(internet, round_trip_s, source_port=None):
+    """One for each `internet`. The delay applies to IPv4 until this process exits.
+
+    With `source_port`, it applies only to the servers' UDP packets from that port.
+    """
     home = internet.add_home()
     arguments = open_device(internet), open_device(home.router), round_trip_s
     multiprocessing.Process(target=forward_packets, args=arguments, daemon=True).start()
     home.add_rule("input", "iifname delay drop")
     address = f"203.0.113.{4 * internet.home_count + 2}"
-    internet.run_script(f"ip route add {address} dev delay src {SERVER_IPV4}")
+    route_command = f"ip route add {address} dev delay src {SERVER_IPV4}"
+    if source_port:
+        route_command += f" table 100; ip rule add iif lo ipproto udp sport {source_port} table 100"
+    internet.run_script(route_command)
     return home

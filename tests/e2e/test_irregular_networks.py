@@ -1,14 +1,12 @@
 """Fog nodes and players on networks that track, filter or translate packets in unusual ways."""
 
-import signal
 import socket
 import struct
 import threading
-import time
 import tomllib
 
 import pytest
-from cluster import wait_for_log
+from cluster import wait_for_log, wait_for_playback
 from delay_line import add_distant_home
 from namespaces import ROUTER_IPV4, SERVER_IPV4, SERVER_IPV6
 from nat_types import add_nat_home
@@ -42,23 +40,17 @@ LATE_PUNCH_BUG = pytest.mark.xfail(raises=OpenBugError, strict=True, reason="pun
 
 @pytest.mark.parametrize("is_tracking", [False, pytest.param(True, marks=LATE_PUNCH_BUG)])
 def test_player_reaches_nodes_that_punch_late(internet, start_servers, is_tracking):
+    """Each introduction reaches its node 0.4 s after the grant has reached the player."""
     cluster = start_servers("--site-count", 1)
     (scheduler,) = cluster.get_members("scheduler")
-    fog_home, viewer_home = internet.add_home(), internet.add_home()
+    site = tomllib.loads((cluster.directory / "cluster.toml").read_text())["sites"][0]
+    fog_home = add_distant_home(internet, 0.4, source_port=site["scheduler"].rpartition(":")[2])
     if is_tracking:
         fog_home.track_unsolicited_packets()
-    nodes = cluster.start_fog_nodes(24, prefix=fog_home.prefix)
-    player = cluster.start_player(prefix=viewer_home.prefix)
-    player.process.send_signal(signal.SIGSTOP)
-    try:
-        for node in nodes:
-            node.process.send_signal(signal.SIGSTOP)
-        player.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: get_metrics(internet, scheduler)["scheduler_tickets_total"], "tickets")
-        time.sleep(0.05)
-    finally:
-        for node in nodes:
-            node.process.send_signal(signal.SIGCONT)
+    cluster.start_fog_nodes(24, prefix=fog_home.prefix)
+    wait_until(lambda: get_metrics(internet, scheduler)["scheduler_fog_nodes"] == 24, "24 nodes")
+    player = cluster.start_player(prefix=internet.add_home().prefix)
+    wait_for_playback([player], 1)
     try:
         wait_for_fog_delivery([player])
     except AssertionError as error:
