@@ -66,4 +66,7 @@ Most of the gap is probably this effect of the small scale: it is 0.5 points on 
 - Two schedulers that cannot reach each other lend nothing. A referral to a silent scheduler used to cover that.
 - The first player of a site without fog nodes waits about four round trips for the first loan, and uses direct stripes meanwhile.
 - A borrower's ban holds only in its own pool. A lender's ban ends the loans of a node that obeys it.
-- A borrower cannot widen a node.
+- A borrower cannot widen a node. A player that can use only four of another site's eight nodes keeps 12 stripes from them, and takes 8 from its edge
+  (`test_player_gets_all_stripes_from_few_borrowed_nodes`). This failed the test of the address families in 5 of 24 runs: its homes selected random
+  sites, and in each failure one site had all nodes of a family. We first suspected the load and the DNS polling. A prefix table alone still left
+  1 failure in 22 runs, with 19 stripes from 4 s until the timeout at 17 s; a player's searches back off to 8 s, and widening takes two. That test now also fixes the width.

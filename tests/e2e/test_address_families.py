@@ -5,6 +5,7 @@ import re
 import pytest
 from cluster import wait_for_log, wait_for_playback
 from namespaces import SERVER_IPV4, SERVER_IPV6
+from open_bugs import OpenBugError
 from processes import FOGRELAY, run_fogrelay, wait_until
 from stream_checks import assert_flawless_playback
 from test_home_networks import get_metrics, wait_for_fog_delivery
@@ -29,6 +30,26 @@ def restart_member(cluster, member):
     return cluster.restart_member(member)
 
 
+def restart_with_prefix_table(cluster, site_ids_by_prefix):
+    """Without a table, each home selects a random site, because all round-trip times are equal."""
+    rows = "".join(f"{prefix},{site_id}\n" for prefix, site_id in site_ids_by_prefix.items())
+    (cluster.directory / "prefixes.csv").write_text("prefix,site_id\n" + rows)
+    for scheduler in cluster.get_members("scheduler"):
+        config_path = cluster.directory / f"{scheduler.name}.toml"
+        config_path.write_text('prefix_file = "prefixes.csv"\n' + config_path.read_text())
+    members = cluster.get_members("edge") + cluster.get_members("scheduler")
+    for process in [restart_member(cluster, member) for member in members]:
+        wait_for_log(process, "] ready")
+
+
+def wait_for_pool_size(internet, cluster, site_id, node_count):
+    scheduler = cluster.get_members("scheduler")[site_id]
+    wait_until(
+        lambda: get_metrics(internet, scheduler)["scheduler_fog_nodes"] == node_count,
+        f"{node_count} fog nodes at site {site_id}",
+    )
+
+
 @pytest.mark.parametrize(
     "service",
     [rf'"{SITE_NAME}:\1"', rf'["{SERVER_IPV4}:\1", "[{SERVER_IPV6}]:\1"]'],
@@ -39,10 +60,11 @@ def test_each_home_uses_the_family_that_works(
 ):
     hosts_path = tmp_path / "hosts"
     hosts_path.write_text(f"{SERVER_IPV4} {SITE_NAME}\n{SERVER_IPV6} {SITE_NAME}\n")
-    cluster = use_hosts_file(start_servers("--site-count", 2), hosts_path)
+    # Four nodes must hold 20 stripes. Widening them on demand can exceed the timeout of 15 s.
+    cluster = start_servers("--site-count", 2, "--set", "stripes_per_node=6")
+    use_hosts_file(cluster, hosts_path)
     replace_addresses(cluster.directory / "cluster.toml", service)
-    for member in cluster.get_members("edge") + cluster.get_members("scheduler"):
-        restart_member(cluster, member)
+    restart_with_prefix_table(cluster, {"203.0.113.0/24": 1, "2001:db8::/32": 1})
 
     def add_home(removed_family=None):
         home = use_hosts_file(internet.add_home(), hosts_path)
@@ -54,6 +76,7 @@ def test_each_home_uses_the_family_that_works(
     program = static_program if static_program[0].exists() else [FOGRELAY, "fog"]
     for removed_family in (4, 6):
         cluster.start_fog_nodes(4, prefix=add_home(removed_family).prefix, program=program)
+    wait_for_pool_size(internet, cluster, site_id=1, node_count=8)
     broken_ipv4 = add_home()
     broken_ipv4.add_rule("forward", "meta nfproto ipv4 drop")
     homes = (add_home(4), add_home(6), broken_ipv4)
@@ -62,6 +85,30 @@ def test_each_home_uses_the_family_that_works(
     for player in players:
         assert_flawless_playback(player, stream_path)
         assert "tcp_fallback" not in player.read_log()
+
+
+@pytest.mark.xfail(raises=OpenBugError, strict=True, reason="lending-nodes.md")
+def test_player_gets_all_stripes_from_few_borrowed_nodes(internet, start_servers):
+    """The player can use four of the other site's eight nodes, which hold three stripes each."""
+    cluster = start_servers("--site-count", 2)
+    replace_addresses(
+        cluster.directory / "cluster.toml", rf'["{SERVER_IPV4}:\1", "[{SERVER_IPV6}]:\1"]'
+    )
+    restart_with_prefix_table(
+        cluster, {"203.0.113.0/24": 1, "2001:db8:2::/48": 1, "2001:db8:3::/48": 0}
+    )
+    homes = [internet.add_home() for _ in range(3)]
+    for home, removed_family in zip(homes, (6, 4, 4), strict=True):
+        home.run_script(f"ip -{removed_family} address flush dev eth0")
+    for home in homes[:2]:
+        cluster.start_fog_nodes(4, prefix=home.prefix)
+    wait_for_pool_size(internet, cluster, site_id=1, node_count=8)
+    player = cluster.start_player(prefix=homes[2].prefix)
+    wait_for_fog_delivery([player], minimum_fraction=0.5)
+    try:
+        wait_for_fog_delivery([player])
+    except AssertionError as error:
+        raise OpenBugError("the borrowed nodes have not been assigned more stripes") from error
 
 
 def test_a_player_reports_an_unknown_name_and_plays_once_it_resolves(
