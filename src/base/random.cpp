@@ -34,6 +34,7 @@ Random::Random(const Key256& seed) : seed_(seed) { initialize_sodium(); }
 
 void Random::fill_bytes(MutableByteView destination) {
   const auto nonce = to_big_endian(call_count_++);
+  if (destination.empty()) return;  // libsodium rejects the null pointer of an empty view.
   crypto_stream_chacha20(destination.data(), destination.size(), nonce.data(), seed_.data());
 }
 

@@ -1,5 +1,7 @@
 """Failures of a third of a full system's supply, in the simulator. See journal/step-down.md."""
 
+from statistics import mean
+
 import pytest
 from open_bugs import OpenBugError
 from test_bench import run_bench
@@ -110,11 +112,17 @@ events = [{ at_s = 22, kind = "kill", role = "fog", fraction = 0.35 }]
 def test_hold_causes_few_further_switches_if_it_saves_no_skip(tmp_path):
     path = tmp_path / "scenario.toml"
     path.write_text(SMALL_SCENARIO)
-    report, low_delay_report = (
-        run_bench(tmp_path, path, "--mode", "sim", "--set", f"low_delay={value}")[1]
-        for value in ("false", "true")
+    reports, low_delay_reports = (
+        [
+            run_bench(tmp_path, path, "--mode", "sim", "--seed", seed, "--set", setting)[1]
+            for seed in range(1, 11)
+        ]
+        for setting in ("low_delay=false", "low_delay=true")
     )
-    assert low_delay_report["on_time_fraction"] > 0.998
-    switch_counts = report["rendition_switches"], low_delay_report["rendition_switches"]
+    assert mean(report["on_time_fraction"] for report in low_delay_reports) > 0.998
+    switch_counts = [
+        sum(report["rendition_switches"] for report in group)
+        for group in (reports, low_delay_reports)
+    ]
     if switch_counts[0] > 1.5 * switch_counts[1]:
         raise OpenBugError(f"the switch counts are {switch_counts}")

@@ -4,6 +4,7 @@ import json
 import re
 import urllib.request
 from collections import Counter
+from statistics import mean
 
 import pytest
 from cluster import wait_for_log, wait_for_playback
@@ -121,8 +122,12 @@ def test_local_viewers_play_through_a_blackout_without_schedulers(tmp_path):
 
 def test_homes_outside_the_table_find_their_site_by_round_trip_time(tmp_path):
     edges = "site_count = 12\ntotal_mbps = 480\nunknown_location_fraction = 1"
-    report = run_scenario(tmp_path, edges=edges, fog_count=480, player_count=200)
-    assert report["players"]["carried"] == 200 and report["fog_cross_site_fraction"] < 0.05
+    reports = [
+        run_scenario(tmp_path, "--seed", seed, edges=edges, fog_count=480, player_count=200)
+        for seed in range(1, 11)
+    ]
+    assert [report["players"]["carried"] for report in reports] == [200] * 10
+    assert mean(report["fog_cross_site_fraction"] for report in reports) < 0.05
 
 
 @pytest.mark.parametrize("unknown_fraction", [0, 1])

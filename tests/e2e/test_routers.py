@@ -75,8 +75,9 @@ def test_router_build_serves_a_native_player_and_chromium(
         viewer.take_frames()
         wait_for_frames(viewer, 10)
         assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
+    # The player takes one stripe from each node first, and further ones a few seconds later.
     wait_for_playback([player], 1)
-    assert player.get_fog_fraction(-20) >= 0.95
+    wait_until(lambda: player.get_fog_fraction(-20) >= 0.95, "a fog share of 0.95", timeout_s=5)
     assert_flawless_playback(player, stream_path)
     assert [stop_process(node.process) for node in nodes] == [0] * len(nodes)
 
