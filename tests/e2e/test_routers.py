@@ -11,7 +11,7 @@ import pytest
 from cluster import wait_for_playback
 from host_stalls import count_excused_chunks
 from nat_types import add_nat_home
-from processes import BUILD_DIRECTORY, run_command, stop_process
+from processes import BUILD_DIRECTORY, run_command, stop_process, wait_until
 from stream_checks import assert_flawless_playback
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer
