@@ -2,7 +2,7 @@
 
 A model that wrote none of the earlier code listed the promises of the brief and the manual, and checked them on unchanged programs in private
 network namespaces. Its judgements are model-labelled. The first runs were at `7025f2c6`, and the later ones at `7c99fbcf` or with the audit
-log's fix. It also wrote the fixes below, so those still need another tester. [Earlier passes](tests-of-0.4.0.md) cover what is marked *earlier*.
+log's fix. It also wrote the fixes below, so [another tester](#the-repetition-after-the-last-fixes) repeated the checks. [Earlier passes](tests-of-0.4.0.md) cover what is marked *earlier*.
 
 - **Delays.** The kernel had no netem, so a TUN device delayed the packets: 40 ms of round trip on every path, or 60 ms on a browser's line.
 - **Power losses.** Each state directory was an ext4 image on a loop device. After SIGKILL, a copy of the image replaced it, which lacks
@@ -74,6 +74,32 @@ in the last 15 s then excuses a lowering.
 | `simulator` | 605 passes | |
 
 Seed 601 of the first two parts broke only the rule for hops, by the datagrams above.
+
+## The repetition after the last fixes
+
+Another model, which wrote none of the product's code, ran each check once at `5cf1e840`. The machine's load average was 25 to 119 on 32 cores.
+The independent check had seed 7301 and `--delay-ms 20 --power-loss`. The other scripts ran with their earlier seeds. The judgements are model-labelled,
+as are those of its [review of the changed tests](reports/test-review-of-0.4.0.md).
+
+| Check | Result |
+|---|---|
+| `processes` | **Fails** two rules, both for one chunk; see below |
+| `ladder`, `browsers` | Pass |
+| 160 tracks on three origins (find 1) | Passes, with 9,370 plays and no skip |
+| hls.js and dash.js in Chromium (find 2), and the page in Firefox, through 13 faults each | Pass |
+| Controls, rotation, audit log and `fetch` through power losses of three origins (find 3) | Passes |
+| Overloaded threaded edges, updates of 24 nodes, the home gateway, and secrets | Pass |
+| Credit through a power loss | Passes, at 99.3% of the kernel's count |
+
+The failure is find 6 again. The chunk of 114.92 s was stored when all three origins were killed at 115.0 s, and first reached an edge at 118.02 s.
+
+- **`timeliness`:** 17 players missed it, which is 1.1 to 2.0% of five windows.
+- **`due = played + logged`:** 16 of them logged the skip, from 118.07 to 118.38 s. The other exited at 118.10 s, and its log ends with a `gap` from exactly
+  that chunk. [promises.md](../docs/promises.md#boundary-cases) requires the skip only 3 s after an edge had the chunk, and the independent rule counts from `t0`.
+  We judge that this rule is stricter than the promise, and left it unchanged.
+
+One change of a role followed, which limits long catch-ups. At `0a9ad71c`, which has it, `ladder`, `simulator` and the updates pass with seed 7302.
+The other checks were not repeated there. Shaka Player, the loaders in Firefox and the page in Chromium were not repeated at all.
 
 ## Errors of the tester's own scripts
 

@@ -1,8 +1,8 @@
 # Review of the tests and checker rules that changed last in 0.4.0
 
 A model that wrote none of the changes read each change of an existing test, a checker rule, the independent check and a saved schedule from
-`7025f2c6` to `5cf1e840`. Its verdicts are model-labelled. **None of the changes hides a wrong answer that we could find.** `stress_floors.toml`
-is unchanged. Saved schedules were only added, or moved out of `known-bugs/` with their seeds and events. Earlier versions of the tests were not run again.
+`7025f2c6` to `0a9ad71c`. Its verdicts are model-labelled. **None of the changes hides a wrong answer that we could find.** `stress_floors.toml`
+is unchanged. No saved schedule's seed or events changed. Several tests are weaker, and are marked so below. Earlier versions of the tests were not run again.
 
 ## The simulator's checker
 
@@ -51,6 +51,14 @@ not new, but the known issues had listed it as no longer reproduced. We did not 
 | `b13de44d`, `a7ff5c36`, `5cf1e840`, `9924b6ea` | Expected failures became assertions, and a test gained a case | Stricter. The test of `5cf1e840` is skipped by default |
 | `842c5170` | A dilated test names its lag, 5 ms instead of the default of 6 ms | The limit of a valid run is unchanged |
 | `8626df32` | Recordings of protocol 3 | Stricter |
+| `ce595825` | `MatchEndLogTest` aligns the play counts after its joins | As strict about the match's end. It first asserts the same last chunk and no skip |
+| `f464a9ad` | The ingest tests' late join waits for a later keyframe | The same assertions. A join within the first keyframe interval after the fault is no longer covered |
+| `89bff5a9` | Late punches come from a delay, not from paused processes | The same assertions and strict expected failure |
+| `85f336ba` | The test of address families pins the sites and the width | **An easier workload.** Borrowed nodes have their own strict expected failure and a known issue. The slow widening of a site's own nodes is only in the journal |
+| `e1af7b69` | Seven schedules moved into `known-bugs/`, and four out | Reported, not fixed. An expected failure names only its rule, so it does not bound the number of violations. We did not repeat the author's comparison on other seeds |
+| `e1af7b69` | `test_control_traffic_keeps_no_viewer_below_its_entitlement` allows 4 of 12 seeds to fail, as an expected failure | **Weaker, for a real regression** of a documented promise. The known issues list it |
+| `e1af7b69` | The locality test limits the mean of ten seeds to 0.05 | **Weaker for one run**, which now has no limit. All ten must carry everyone |
+| `e1af7b69` | The hold test uses ten seeds; the router test waits 5 s for a fog share of 0.95 | The first is still an expected failure. The second accepts any window that reaches the share, and still requires flawless playback |
 
 ## The content key across a restart
 
