@@ -202,6 +202,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [socket-swarm](socket-swarm.md): Running thousands of nodes on real sockets in real time.
 - [time-dilation](time-dilation.md): A clock that waits for the slowest host, shared chunks, and the plan for 1.2 million viewers.
 - [where-the-time-goes](where-the-time-goes.md): The report's phases, causes, sites and hosts.
+- [million-viewers](million-viewers.md): The run of 1.2 million viewers, where its time goes, and what 12 and 65 million would need.
 - [large-run-limits](large-run-limits.md): The merge's memory, real packet loss between hosts, and the CPU time of a run of 12 million viewers.
 - [scale-out](scale-out.md): Growing a run from 8 machines to 300.
 - [swarm-speed](swarm-speed.md): Fitting match day on one machine in real time.

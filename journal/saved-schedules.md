@@ -126,3 +126,6 @@ Four tests changed with them:
 | `test_homes_outside_the_table_find_their_site_by_round_trip_time` takes the mean of ten seeds | A third of the seeds exceeded its limit of 0.05 before and after, at a mean of 0.046 for both |
 | `test_hold_causes_few_further_switches_if_it_saves_no_skip` likewise | Its precondition failed on 2 of 14 seeds before, and on 3 after |
 | The router test waits up to 5 s for its native player's fog share | It had relied on Chromium taking longer than that player needs to get several stripes from each of six nodes. Pages now start sooner |
+
+Of 1,500 new schedules with controls from seed 100,050,000, 44 break a rule at ce595825. The target was 10,000, with none that answers wrongly. These have an unlogged skip: 100050038, 100050242, 100050503,
+100050574, 100050690, 100050775 and 100051335. 100050618 logs a skip between matches. None is traced. 100050574 is saved, because its cause looks new: the player changes its account.

@@ -46,17 +46,9 @@ outages of any fog node, so only remote players could be dropped, and a check th
 
 ## The run of 1.2 million
 
-The question: do lending, schedulers' hot spots and the reserve hold when sites are both many and full? `scenarios/million.toml` has 30 sites with 2.0 to 0.7 times the mean fleet and 3.1 to 0.6 times the
-mean audience. On 32 hosts of 8 cores, with I from 0 to 31 and T about 60 s ahead:
+The [result and the command](million-viewers.md#the-run) have their own entry. These were the preparations and estimates, of which the dilation and the cost proved too low.
 
-```sh
-OPTIONS="scenarios/million.toml --mode sockets --time-dilation 8 --threads 9 --gateway
-         --hosts IP0:7000,...,IP31:7000 --record-dir records"
-fogrelay bench $OPTIONS --host-index I --start-time T
-fogrelay bench $OPTIONS --merge --report million.json   # With all records in one directory.
-```
-
-The command ran at a small scale on loopback hosts, first at e584d995 and otherwise near cbcf81e0:
+With `--time-dilation 8 --threads 9 --gateway`, the scenario ran at a small scale on loopback hosts, first at e584d995 and otherwise near cbcf81e0:
 
 | Run | Result |
 |---|---|

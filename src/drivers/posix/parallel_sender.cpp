@@ -9,7 +9,7 @@ namespace fogrelay::posix {
 namespace {
 
 constexpr std::size_t batch_datagram_count = 64;
-constexpr std::size_t batch_task_size = 64'000;     // Smaller tasks share a batch.
+constexpr std::size_t batch_task_size = 64'000;    // Smaller tasks share a batch.
 constexpr std::size_t max_batches_per_thread = 8;  // 3 to 7 ms of work.
 // With too little CPU time, far fewer batches delay feeds and probes as much.
 constexpr Duration max_queue_delay = 4ms;
