@@ -32,3 +32,9 @@ The node reads the manifest again after its download, so a halt also stops the d
 a truncated file, and SIGKILL during the download and at the restart. SIGKILL loses no unsynced write, so the unit tests plant the files that a power cut could leave.
 
 Not covered: a version that starts well and forwards badly. Only the stages protect against that.
+
+## A download that outlived its supervisor
+
+In one of three runs of CI, a node did not start again after the test killed its supervisor during an update. Its log was lost, so the cause is inferred from the code. A download runs in a
+child, which inherits the supervisor's file lock and asks to be killed with its parent. If the parent died between `fork` and that request, the child lived on without a timeout, and the next supervisor
+could not get the lock. The child now checks that its parent still exists. The window is too short for a deterministic test.

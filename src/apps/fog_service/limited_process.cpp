@@ -32,9 +32,10 @@ void limit_allocations(std::size_t max_allocation_size) {
 }
 
 [[noreturn]] void run_child(const ProcessLimits& limits, const std::function<std::string()>& task,
-                            const posix::FileDescriptor& output) {
+                            const posix::FileDescriptor& output, pid_t parent_pid) {
   // The child holds copies of the parent's sockets and file locks.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent_pid) _exit(1);  // The parent ended before that call.
   std::string message;
   try {
     limit_allocations(limits.max_allocation_size);
@@ -67,8 +68,9 @@ std::string run_in_limited_process(const ProcessLimits& limits,
   posix::check_system_call(pipe2(descriptors.data(), O_CLOEXEC), "pipe2");
   const posix::FileDescriptor input{descriptors[0]};
   posix::FileDescriptor output{descriptors[1]};
+  const pid_t parent_pid = getpid();
   const pid_t pid = posix::check_system_call(fork(), "fork");
-  if (pid == 0) run_child(limits, task, output);
+  if (pid == 0) run_child(limits, task, output, parent_pid);
   output = {};
 
   const TimePoint deadline = posix::get_monotonic_time() + limits.timeout;
