@@ -87,3 +87,9 @@ The Linux package has 2.4 MB and 1.2 MB of dependencies, so only the portable bu
 2. Move `fogrelay_run_player` to the new driver, which would drop the duplicate TCP client and shrink the Linux package.
 3. Move what the page and the library share out of `drivers/wasm` and `apps/wasm_player`.
 4. Tests of named sites, of rendition switches and of E-AC-3 through the URL.
+
+## FFmpeg repeats DASH segments
+
+`test_dash_source_plays` once decoded a segment twice. We suspected a stale MPD from the gateway, but FFmpeg 5.1 did the same in six of six runs against the source
+alone, once it had reached the end of the live timeline. The test's 150 frames ended just there. It now waits for six segments first, and allows no repeated frame
+in place of four. No non-author has reviewed this change.

@@ -135,7 +135,9 @@ def test_dash_source_plays(command, source, start_cluster):
     player = LocalPlayer(cluster, command, source.url)
     # FFmpeg's DASH demuxer resolves segments against the URL that precedes a redirect.
     _, player.url = send_request(player.url)
-    assert len(set(player.decode_frames(150))) > 145
+    # It also repeats segments once it reaches the end of a live timeline, from any server.
+    source.wait_for_object("/hls/0/6.m4s")
+    assert len(set(player.decode_frames(150))) == 150
 
 
 @pytest.mark.parametrize("is_absolute", [True, False], ids=["absolute_urls", "absolute_paths"])
