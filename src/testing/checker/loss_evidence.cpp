@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <utility>
@@ -40,30 +41,73 @@ bool is_lost_to_fault(const RunDescription& description, NodeIndex player,
   return packet.is_sent && is_path_cut(description, player, packet.edge, {packet.time, reply_time});
 }
 
-// An edge that has restarted during a browser's final_absence cannot decrypt the packets of an
-// earlier connection. True if `time` is in the period in which the browser replaces that
-// connection: from its first packet after the restart to the edge's first reply outside a
-// handshake, and for at most answer_timeout.
+// True if the harness dropped one of the player's packets in each retry interval of `period`.
+bool has_steady_loss(const Record& record, NodeIndex player, Period period) {
+  RunTime time = period.start;
+  for (const PacketLoss& loss : find_losses(record, player, period)) {
+    if (loss.time - std::exchange(time, loss.time) > max_retry_interval) return false;
+  }
+  return period.end - time <= max_retry_interval;
+}
+
+// A restarted edge can neither decrypt the packets of a browser's earlier connection nor continue
+// its handshake. If `edge` has restarted since `min_restart_time`, and has sent no reply outside a
+// handshake by `time`, the result is the time of the browser's first packet after that restart.
+std::optional<RunTime> find_replacement_start(const RunDescription& description,
+                                              const SessionRecord& session, NodeIndex edge,
+                                              RunTime min_restart_time, RunTime time) {
+  if (!description.nodes[session.node].is_browser) return std::nullopt;
+  const auto find_start = [&](RunTime restart_time) -> std::optional<RunTime> {
+    const auto earlier_packets = find_packets(session, {-never, restart_time});
+    if (std::ranges::count(earlier_packets, edge, &ControlPacket::edge) == 0) return std::nullopt;
+    std::optional<RunTime> send_time;
+    for (const ControlPacket& packet : find_packets(session, {restart_time, time + 1us})) {
+      if (packet.edge != edge) continue;
+      if (packet.is_sent && !send_time) send_time = packet.time;
+      // What arrives at send_time has waited for a suspended browser.
+      if (!packet.is_sent && !packet.is_handshake && packet.time > send_time.value_or(never))
+        return std::nullopt;
+    }
+    return send_time;
+  };
+  std::optional<RunTime> start;
+  for (const Outage& outage : description.nodes[edge].outages) {
+    if (outage.kind == OutageKind::crash && min_restart_time <= outage.end && outage.end <= time)
+      start = std::max(start, find_start(outage.end));
+  }
+  return start;
+}
+
+// True if `edge` has restarted during the session's final_absence, and the browser has been
+// replacing its connection for at most answer_timeout.
 bool is_replacing_connection(const RunDescription& description, const SessionRecord& session,
                              NodeIndex edge, RunTime time) {
-  if (!description.nodes[session.node].is_browser || !session.final_absence) return false;
-  return std::ranges::any_of(description.nodes[edge].outages, [&](const Outage& outage) {
-    if (outage.kind != OutageKind::crash || outage.end > time) return false;
-    const auto earlier_packets = find_packets(session, {-never, outage.end});
-    if (outage.end < session.final_absence->start ||
-        std::ranges::count(earlier_packets, edge, &ControlPacket::edge) == 0) {
-      return false;
-    }
-    RunTime send_time = never;
-    for (const ControlPacket& packet : find_packets(session, {outage.end, time + 1us})) {
-      if (packet.edge != edge) continue;
-      if (packet.is_sent) send_time = std::min(send_time, packet.time);
-      // What arrives at send_time has waited for a suspended browser.
-      if (!packet.is_sent && !packet.is_handshake && packet.time > send_time) return false;
-    }
-    return send_time != never && time - send_time <= answer_timeout;
-  });
+  if (!session.final_absence) return false;
+  const auto start =
+      find_replacement_start(description, session, edge, session.final_absence->start, time);
+  return start && time - *start <= answer_timeout;
 }
+
+// True if `edge` has restarted at any time, and the browser has been replacing its connection for
+// at most answer_timeout, or for longer with steady loss.
+bool is_lost_to_restart(const RunDescription& description, const Record& record,
+                        const SessionRecord& session, NodeIndex edge, RunTime time) {
+  const auto start = find_replacement_start(description, session, edge, -never, time);
+  return start &&
+         (time - *start <= answer_timeout || has_steady_loss(record, session.node, {*start, time}));
+}
+
+// What a player asks for. It selects the packets that balance_requests takes as explained.
+enum class RequestKind : std::uint8_t {
+  // Only the resets of one old channel may arrive: those within a round trip of the first.
+  join,
+  // A reply settles all earlier requests to its edge, which answers only the newest of reordered
+  // ones.
+  renewal,
+  // As `renewal`, but a reply also settles the handshakes before it, and a packet with
+  // is_lost_to_restart is lost.
+  position,
+};
 
 struct RequestBalance {
   bool is_explained = false;  // The player kept asking, and no edge ignored a packet.
@@ -72,11 +116,8 @@ struct RequestBalance {
   bool is_message_ignored = false;  // is_ignored, without the hellos and is_replacing_connection.
 };
 
-// With `allows_replies`, a reply settles all earlier requests to its edge, which answers only the
-// newest of reordered ones. Otherwise only the resets of one old channel count: those that arrive
-// within a round trip of the first.
 RequestBalance balance_requests(const RunDescription& description, const Record& record,
-                                const SessionRecord& session, Period period, bool allows_replies) {
+                                const SessionRecord& session, Period period, RequestKind kind) {
   // By edge and ControlPacket::is_handshake.
   std::map<std::pair<NodeIndex, bool>, int> unexplained_counts;
   std::map<NodeIndex, int> undecryptable_counts;  // Of the unexplained messages.
@@ -88,7 +129,12 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
   const auto get_reply_delay = [&](NodeIndex edge) {
     return (uses_tcp ? 3 : 1) * description.get_path_rtt(session.node, edge) + max_queueing_delay;
   };
+  const auto is_unreadable = [&](const auto& packet) {
+    return kind == RequestKind::position &&
+           is_lost_to_restart(description, record, session, packet.edge, packet.time);
+  };
   const auto add_unexplained = [&](const auto& packet, int count) {
+    if (is_unreadable(packet)) return;
     unexplained_counts[{packet.edge, packet.is_handshake}] += count;
     if (!packet.is_handshake &&
         is_replacing_connection(description, session, packet.edge, packet.time))
@@ -99,12 +145,13 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
   for (const ControlPacket& packet : find_packets(session, period)) {
     int& unexplained_count = unexplained_counts[{packet.edge, packet.is_handshake}];
     if (!packet.is_sent) {
-      if (allows_replies && !packet.is_handshake) {
+      if (kind != RequestKind::join && !packet.is_handshake) {
         unexplained_count = undecryptable_counts[packet.edge] = 0;
+        if (kind == RequestKind::position) unexplained_counts[{packet.edge, true}] = 0;
       } else if (packet.is_handshake ||
                  packet.time - reset_times.try_emplace(packet.edge, packet.time).first->second <=
                      get_reply_delay(packet.edge)) {
-        --unexplained_count;
+        unexplained_count -= is_unreadable(packet) ? 0 : 1;
       }
       continue;
     }
@@ -117,7 +164,7 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
       continue;
     }
     if (packet.time - std::exchange(send_time, packet.time) > max_retry_interval) return {};
-    if (is_lost_to_fault(description, session.node, packet)) {
+    if (is_lost_to_fault(description, session.node, packet) || is_unreadable(packet)) {
       has_loss = true;
     } else if (packet.time + get_reply_delay(packet.edge) < period.end) {
       add_unexplained(packet, 1);
@@ -141,19 +188,11 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
   return {has_asked && !is_ignored, has_loss, is_ignored, is_message_ignored};
 }
 
-// True if the harness dropped one of the player's packets in each retry interval of `period`.
-bool has_steady_loss(const Record& record, NodeIndex player, Period period) {
-  RunTime time = period.start;
-  for (const PacketLoss& loss : find_losses(record, player, period)) {
-    if (loss.time - std::exchange(time, loss.time) > max_retry_interval) return false;
-  }
-  return period.end - time <= max_retry_interval;
-}
-
 // True if losses kept the player out of contact throughout `period`, which has no impairment.
 bool is_absence_continued(const RunDescription& description, const Record& record,
                           const SessionRecord& session, Period period) {
-  const RequestBalance balance = balance_requests(description, record, session, period, true);
+  const RequestBalance balance =
+      balance_requests(description, record, session, period, RequestKind::renewal);
   // An edge that has restarted cannot answer the later steps of a browser's handshake.
   if (description.nodes[session.node].is_browser && !balance.is_message_ignored &&
       has_steady_loss(record, session.node, period)) {
@@ -167,13 +206,15 @@ bool is_absence_continued(const RunDescription& description, const Record& recor
 
 bool is_join_lost(const RunDescription& description, const Record& record,
                   const SessionRecord& session, Period period) {
-  const RequestBalance balance = balance_requests(description, record, session, period, false);
+  const RequestBalance balance =
+      balance_requests(description, record, session, period, RequestKind::join);
   return balance.is_explained && balance.has_loss;
 }
 
 bool is_stream_position_lost(const RunDescription& description, const Record& record,
                              const SessionRecord& session, Period period) {
-  const RequestBalance balance = balance_requests(description, record, session, period, true);
+  const RequestBalance balance =
+      balance_requests(description, record, session, period, RequestKind::position);
   const auto is_cut_from_origins = [&](const ControlPacket& packet) {
     return is_ever_unreachable(description.nodes[packet.edge], Role::origin, period.start,
                                period.end);
@@ -192,7 +233,7 @@ bool is_contact_lost(const RunDescription& description, const Record& record,
   return std::ranges::all_of(impairments, [&](const Period& impairment) {
     const Period part{std::exchange(period.start, impairment.end), impairment.start};
     return part.end - part.start <= std::exchange(idle_limit, skip_logging_timeout) ||
-           balance_requests(description, record, session, part, true).is_explained;
+           balance_requests(description, record, session, part, RequestKind::position).is_explained;
   });
 }
 

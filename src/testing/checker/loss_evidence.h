@@ -11,7 +11,8 @@ namespace fogrelay::checker {
 [[nodiscard]] bool is_join_lost(const RunDescription& description, const Record& record,
                                 const SessionRecord& session, Period period);
 // The same for a player that asks for the stream's position, but replies may arrive. If none of
-// its own packets was lost, a fault must have cut each edge that it asked from the origins.
+// its own packets was lost, a fault must have cut each edge that it asked from the origins. While a
+// browser replaces its connection to a restarted edge, its packets to that edge count as lost.
 [[nodiscard]] bool is_stream_position_lost(const RunDescription& description, const Record& record,
                                            const SessionRecord& session, Period period);
 // True if faults impaired the player in `period`, and between them it kept asking and no edge

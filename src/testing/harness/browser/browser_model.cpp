@@ -9,6 +9,11 @@ constexpr Duration triggered_check_delay = 60ms;  // Chromium's interval between
 constexpr Duration sctp_retry_interval = 1s;
 constexpr Duration check_interval = 250ms;
 
+Address get_candidate(const Address& source) {
+  return {source.ip, source.port,
+          source.transport == Transport::tcp ? Transport::tcp : Transport::udp};
+}
+
 }  // namespace
 
 BrowserModel::BrowserModel(Network& network, Transport transport)
@@ -76,6 +81,12 @@ void BrowserModel::handle_timeout(TimePoint now) {
   }
 }
 
+bool BrowserModel::has_open_connection(const Address& source) const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) {
+    return entry.second->is_open() && entry.second->candidate == get_candidate(source);
+  });
+}
+
 void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
                                    const std::optional<wasm::IntroductionRoute>& introduction) {
   keys_.try_emplace(id, peer, id);
@@ -113,8 +124,7 @@ void BrowserModel::close_connection(wasm::ConnectionId id) {
 
 BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& source,
                                                             ByteView datagram) {
-  const Address address{source.ip, source.port,
-                        source.transport == Transport::tcp ? Transport::tcp : Transport::udp};
+  const Address address = get_candidate(source);
   const bool is_setup_answer =
       source.transport == Transport::udp && !is_answer(datagram, WebRtcStep::echo);
   PeerConnection* found = nullptr;  // A replacement takes precedence.

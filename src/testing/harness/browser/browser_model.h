@@ -28,6 +28,8 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
     return std::min({next_timeout_, NodeProxy::get_next_timeout(),
                      nat_probe_ ? nat_probe_->get_next_timeout() : infinite_future});
   }
+  // True if the browser has an open connection whose packets come from `source`.
+  [[nodiscard]] bool has_open_connection(const Address& source) const;
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
     driver_.send(destination, header, payload);

@@ -406,10 +406,14 @@ void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Ad
                                                     services_.plan.world.is_server(source_node))) {
       return;
     }
-    // A browser discards what an edge sends on a connection that it has closed.
-    const bool is_discarded = webrtc_model_ && services_.plan.world.is_server(source_node) &&
-                              is_stripe_packet(datagram) &&
-                              !webrtc_model_->is_connected(get_peer(source));
+    // A browser discards what an edge sends on a connection that it has closed, and the buffered
+    // stripes of the fog connections that it closes after a long suspension.
+    const bool is_discarded =
+        webrtc_model_ && is_stripe_packet(datagram) &&
+        (services_.plan.world.is_server(source_node)
+             ? !webrtc_model_->is_connected(get_peer(source))
+             : node_role_ == Role::player && input_delay_ > 0us &&
+                   !dynamic_cast<BrowserModel&>(*webrtc_model_).has_open_connection(source));
     if (!is_discarded) recorder_.record_receive(get_run_time(), source_node, datagram);
     role.handle_datagram(role_time, source, datagram);
   };

@@ -467,6 +467,56 @@ TEST_F(GracePeriodTest, ExcusesUnloggedChunksOnlyIfThePlayerCouldNotHearOfThem) 
   EXPECT_EQ(json["excused"]["chunks_never_heard_of"], 69);
 }
 
+TEST_F(GracePeriodTest, BrowserHearsOfNoChunkWhileItReplacesItsConnectionToARestartedEdge) {
+  struct Case {
+    bool is_browser = true;
+    OutageKind edge_outage = OutageKind::crash;
+    RunTime leave_time = 17s;
+    bool has_loss = false;
+    bool has_reply = false;
+    bool has_gap_notice = true;
+  };
+  const auto has_violation = [&](const Case& test_case) {
+    description.nodes[player].is_browser = test_case.is_browser;
+    description.nodes[edge].outages = {{10200ms, 10500ms, test_case.edge_outage}};
+    publish_chunks();
+    admit_player(player);
+    play_chunks(player, 0, 100);
+    receive_packet(player, 10100ms, edge);
+    if (test_case.has_gap_notice) get_node(player).record_notice(10900ms, PlayerNotice::gap);
+    for (RunTime now = 11s; now < test_case.leave_time; now += 500ms) {
+      send_packet(player, now, edge, PacketType::connect);
+      if (test_case.has_reply && now == 12s) receive_packet(player, now + path_rtt, edge);
+      if (test_case.has_loss && now % 2s == 0s) lose_packet(player, now, edge, PacketType::connect);
+    }
+    get_node(player).record_leave(test_case.leave_time);
+    return find_violations("skip").contains("skip_not_logged");
+  };
+  EXPECT_FALSE(has_violation({}));
+  EXPECT_TRUE(has_violation({.is_browser = false}));
+  EXPECT_TRUE(has_violation({.edge_outage = OutageKind::pause}));
+  EXPECT_TRUE(has_violation({.has_gap_notice = false}));
+  EXPECT_TRUE(has_violation({.has_reply = true}));      // The edge ignores the new connection.
+  EXPECT_TRUE(has_violation({.leave_time = 19500ms}));  // The browser never reconnects.
+  EXPECT_FALSE(has_violation({.leave_time = 19500ms, .has_loss = true}));
+}
+
+TEST_F(GracePeriodTest, EdgeWithoutTheStreamSettlesIgnoredHellosOnlyByALaterReply) {
+  description.nodes[edge].outages = {{2s, never, OutageKind::partition, Role::origin}};
+  for (const RunTime last_reply_time : {9s, 19s}) {
+    publish_chunks();
+    admit_player(player);
+    play_chunks(player, 0, 20);
+    get_node(player).record_notice(3s, PlayerNotice::gap);
+    for (RunTime now = 3s; now < 20s; now += 1s) {
+      const bool is_answered = now != 10s && now <= last_reply_time;
+      send_packet(player, now, edge, is_answered ? PacketType::connect : PacketType::hello);
+      if (is_answered) receive_packet(player, now + path_rtt, edge);
+    }
+    EXPECT_EQ(find_violations("skip").contains("skip_not_logged"), last_reply_time < 10s);
+  }
+}
+
 // The last fault heals at 2 s.
 class LivenessTest : public ScriptedRun {
  protected:
