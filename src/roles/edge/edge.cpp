@@ -272,7 +272,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     }
     track.switch_points.add_chunk(header, origin_time);
     track.store.add_chunk(header, origin_time, std::move(sealed_chunk),
-                          follower_.get_clock_uncertainty(now));
+                          follower_.get_clock_uncertainty(now, header.sequence.get_epoch()));
     track.store.remove_expired(now);
     if (track.store.find_chunk(header.sequence) == nullptr) return;
     feeds_.push_chunk(header);

@@ -55,9 +55,11 @@ bool OriginFollower::is_current(TimePoint now) const {
          client_.count_downloads_before(now - download_timeout) == 0;
 }
 
-Duration OriginFollower::get_clock_uncertainty(TimePoint now) const {
+Duration OriginFollower::get_clock_uncertainty(TimePoint now, std::uint32_t epoch) const {
   const std::vector<ClockReading> readings = client_.get_clocks().get_readings(now);
-  return readings.empty() ? 0us : std::min(readings.front().uncertainty, answer_timeout);
+  const auto reading = std::ranges::find(readings, epoch, &ClockReading::epoch);
+  // Without a reading, handle_chunk assumes an age of up to poll_interval.
+  return reading == readings.end() ? poll_interval : std::min(reading->uncertainty, answer_timeout);
 }
 
 void OriginFollower::send_polls(TimePoint now) {

@@ -58,8 +58,8 @@ class OriginFollower final : private OriginClientListener {
     return std::ranges::none_of(client_.get_links(),
                                 [&](const OriginLink& link) { return link.is_responsive(now); });
   }
-  // Bounds the error of the origin times of the latest epoch.
-  [[nodiscard]] Duration get_clock_uncertainty(TimePoint now) const;
+  // Bounds the error of the origin times of `epoch`.
+  [[nodiscard]] Duration get_clock_uncertainty(TimePoint now, std::uint32_t epoch) const;
   // The reference is valid as long as *this.
   [[nodiscard]] const ContentKeyCache& get_content_keys() const {
     return client_.get_content_keys();
