@@ -38,6 +38,7 @@ constexpr Duration catch_up_duration = 3s;
 constexpr Duration train_timeout_margin = 60ms;
 constexpr std::uint32_t complete_train_count = 16;  // Of 20 stripes. It allows for random loss.
 constexpr std::uint32_t min_measured_count = 5;
+constexpr std::uint32_t max_truncated_count = 7;
 constexpr int max_measurement_count = 3;
 constexpr Duration min_confirmation_interval = 300ms;
 
@@ -204,14 +205,20 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
         max_burst_size));
   }
   const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
-  if (is_valid && trains_.is_spacing_regular() &&
-      peak_rate < get_wire_rate(input.renditions.front().planning_rate, ample_ratio))
+  const Bitrate ample_rate = get_wire_rate(input.renditions.front().planning_rate, ample_ratio);
+  if (is_valid && trains_.is_spacing_regular() && peak_rate < ample_rate)
     return record_congestion(now, peak_rate, peak_rate, false);
+  // A queue of 100 ms on a line below 450 kbps drops all but two to four stripes of each train.
+  const std::optional<Bitrate> pair_rate = trains_.find_pair_rate();
+  if (counts.received_count <= max_truncated_count && now >= edge_delay_end_time_ && pair_rate &&
+      *pair_rate < ample_rate) {
+    return record_congestion(now, *pair_rate, *pair_rate, false);
+  }
   if (is_valid || failed_train_count_++ == max_measurement_count) {
     failed_train_count_ = 0;
     return set_state(now, State::monitoring);
   }
-  trains_ = {};
+  trains_.restart_counts();
   request_train(now, input, data_stripe_count);
 }
 

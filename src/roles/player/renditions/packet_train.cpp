@@ -1,6 +1,7 @@
 #include "roles/player/renditions/packet_train.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace fogrelay::player {
@@ -27,7 +28,15 @@ StripeRequest PacketTrains::add_train(SequenceNumber newest_sequence, std::uint3
 
 void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   // Other stripes pass the same queue, and may arrive between those of a train.
-  if (arrival_times_.size() < data_stripe_count) arrival_times_.push_back(now);
+  if (arrival_times_.size() < data_stripe_count) {
+    if (!arrival_times_.empty()) {
+      const double gap_s = to_seconds(now - arrival_times_.back() + 1us);
+      pair_rates_[1] = std::max(pair_rates_[1],
+                                Bitrate::from_bytes_per_second(static_cast<double>(size) / gap_s));
+      std::ranges::sort(pair_rates_, std::greater{});
+    }
+    arrival_times_.push_back(now);
+  }
   const StripeHeader& header = packet.header;
   if (header.stripe_index >= data_stripe_count) return;
   const StripeMask mask = StripeMask{1} << header.stripe_index;
@@ -60,6 +69,15 @@ void PacketTrains::remove_expired(TimePoint now) {
   for (; !trains_.empty() && now >= trains_.front().deadline; trains_.pop_front())
     counts_.lost_count += count_stripes(trains_.front().missing.mask);
 }
+
+std::optional<Bitrate> PacketTrains::find_pair_rate() const {
+  const auto [first, second] = pair_rates_;
+  if (second.get_bytes_per_second() <= min_equal_gap_ratio * first.get_bytes_per_second())
+    return std::nullopt;
+  return first;
+}
+
+void PacketTrains::restart_counts() { pair_rates_ = std::exchange(*this, {}).pair_rates_; }
 
 bool PacketTrains::is_spacing_regular() const {
   std::vector<Duration> gaps;

@@ -1,7 +1,9 @@
 // Counts what arrives of the stripes that a player requests in order to test its line.
 #pragma once
 
+#include <array>
 #include <deque>
+#include <optional>
 
 #include "wire/messages.h"
 #include "wire/stripe_packet.h"
@@ -32,6 +34,11 @@ class PacketTrains {
 
   // True if the stripes arrived at regular intervals. A queue spreads them so, and jitter does not.
   [[nodiscard]] bool is_spacing_regular() const;
+  // The rate at which the stripes arrived, if the two shortest gaps between them agree on it. It
+  // needs three stripes, or two of each of two trains, which is all that a short queue passes.
+  [[nodiscard]] std::optional<Bitrate> find_pair_rate() const;
+  // Starts the counts of a further train. find_pair_rate also uses the earlier ones.
+  void restart_counts();
   [[nodiscard]] const TrainCounts& get_counts() const { return counts_; }
 
  private:
@@ -47,6 +54,7 @@ class PacketTrains {
   TrainCounts counts_;
   Train last_train_;  // A copy of the one whose stripe arrived last.
   std::vector<TimePoint> arrival_times_;
+  std::array<Bitrate, 2> pair_rates_;  // The highest ones of two consecutive packets, descending.
 };
 
 }  // namespace fogrelay::player

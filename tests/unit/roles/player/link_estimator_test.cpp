@@ -147,6 +147,25 @@ TEST(LinkEstimatorTest, OneTrainFindsTheRenditionBeforeTheStreamStarts) {
   }
 }
 
+TEST(LinkEstimatorTest, TruncatedTrainsMeasureALineWhoseQueueHoldsFewStripes) {
+  // The queue passes 2, 3 and 4 stripes of each train.
+  for (const double mbps : {0.2, 0.3, 0.44}) {
+    LineModel model;
+    model.run_for(700ms, {.mbps = mbps, .jitter = 10ms}, false);
+    const Bitrate rate = model.get_estimator().get_rate().value_or(Bitrate{});
+    EXPECT_NEAR(static_cast<double>(rate.bits_per_second) / 1e6, mbps, 0.01);
+  }
+}
+
+TEST(LinkEstimatorTest, TrainsThatAFastLineLosesGiveNoRate) {
+  for (const Line& line : {Line{.loss = 0.8}, Line{.loss = 0.8, .jitter = 40ms}}) {
+    LineModel model;
+    model.run_for(1s, line, false);
+    EXPECT_TRUE(model.get_estimator().is_measured());
+    EXPECT_EQ(model.get_limit_kbps(), 0);
+  }
+}
+
 TEST(LinkEstimatorTest, LatenessLowersTheLimitOnlyIfTheLineIsItsCause) {
   for (const LineCase& test :
        std::initializer_list<LineCase>{{"slow line", {.mbps = 3.1}, 2400},

@@ -30,6 +30,18 @@ TEST(SlowLineTest, EdgePacesDirectStripesForALineWhoseQueueIsShorterThanAChunk) 
   expect_continuous_playback(player);
 }
 
+TEST(SlowLineTest, LineWhoseQueueHoldsFewStripesStartsOnTheLowestRendition) {
+  for (const double mbps : {0.3, 0.44}) {
+    SmallCluster cluster{{}, 50, 24, 1, true, {make_track(7, 1000), make_track(8, 125)}};
+    cluster.run_for(3s);
+    TestNode& player = cluster.add_player();
+    set_downlink(player, mbps);
+    cluster.run_for(12s);
+    EXPECT_THAT(player.renditions, ElementsAre(Pair(125, slow_downlink))) << mbps << " Mbps";
+    expect_continuous_playback(player);
+  }
+}
+
 TEST(SlowLineTest, LineBelowTheOnlyRenditionTakesAlmostNothingUntilItRecovers) {
   SmallCluster cluster{{}, 50, 24};
   TestNode& player = cluster.add_player();
