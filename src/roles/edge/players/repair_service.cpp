@@ -41,15 +41,14 @@ bool try_reserve_repair(EdgeContext& context, EdgeSession& session, TimePoint no
   return true;
 }
 
-// The last chunks of a match stay due to its viewers, even if their tokens have expired.
+// The last chunks of a match stay due to its viewers, even if their tokens have expired or the next
+// match has started.
 EdgeTrack* find_track_of_ended_match(EdgeContext& context, PeerIndex peer, TrackId track_id) {
   EdgeTrack* track = context.tracks.find_track(track_id);
   const std::optional<MatchId>& match = context.server.get_peer(peer).match;
-  return track != nullptr && track->stream != nullptr && match &&
-                 context.config.get_current_match(track->stream->id) ==
-                     MatchId{match->stream_id, match->serial + 1}
-             ? track
-             : nullptr;
+  if (track == nullptr || track->stream == nullptr || !match || is_break(*match)) return nullptr;
+  const MatchId current = context.config.get_current_match(track->stream->id);
+  return current.stream_id == match->stream_id && current.serial > match->serial ? track : nullptr;
 }
 
 }  // namespace
@@ -58,9 +57,13 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
                            PeerIndex peer, const RepairRequest& request,
                            SequenceNumber last_sequence) {
   EdgeTrack* track = sessions.find_track(now, peer, request.track_id, request.lease);
-  if (track == nullptr && last_sequence.value != UINT64_MAX)
+  if (track == nullptr) {
     track = find_track_of_ended_match(context, peer, request.track_id);
-  if (track == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
+    if (track == nullptr) return;
+    const MatchId& match = context.server.get_peer(peer).match.value();
+    last_sequence = std::min(last_sequence, context.index->find_last_chunk(track->id, match));
+  }
+  if (!sessions.adopt_lease(now, peer, *track, request.lease) ||
       request.requests.size() > max_request_count) {
     return;
   }
