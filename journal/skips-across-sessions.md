@@ -17,3 +17,11 @@ events, so that would change the simulation and guarantee nothing. With only the
 during a replacement had offset the later hellos.
 
 `OpenGapTest` has the safe behaviour: a `gap` from the first missed chunk, no invented skip, and every skip once an origin returns.
+
+## A denial from before the admission
+
+Seed 101100223 is from a search with more changes of account, revocations and absences. A player asked two edges, and its token expired between
+the two handshakes. The first edge admitted it, and the second one's denial arrived afterwards. Five seconds later the first edge fell silent, and the
+player reported that denial, although fog nodes still served it. Only denials that end a session were compared with the admission; now all are.
+
+Three versions of the test passed without the fix, because an admission discards the other channels unless their handshakes are under way.

@@ -3,6 +3,15 @@
 #include <fmt/format.h>
 
 namespace fogrelay::player {
+namespace {
+
+// A refused handshake from before the admission is outdated, because an edge has accepted one.
+bool has_current_denial(const EdgeConnection& edge, const PlayerLease& lease) {
+  const bool was_admitted = lease.is_active() || lease.has_ended();
+  return edge.is_denied() && (!was_admitted || edge.get_denial_time() > lease.get_admission_time());
+}
+
+}  // namespace
 
 void StatusNotices::report_stream_error(const EdgeStatus& status) {
   const StreamError error = status.stream_error;
@@ -31,7 +40,7 @@ void StatusNotices::report_denial(TimePoint now) {
       }
       return;
     }
-    if (edge.is_denied() && !cause) cause = edge.get_denial_cause();
+    if (has_current_denial(edge, lease_) && !cause) cause = edge.get_denial_cause();
   }
   if (!cause || std::exchange(denial_cause_, cause) == cause) return;
   lease_.forget_reported_wait();
@@ -68,11 +77,8 @@ bool StatusNotices::report_starvation() {
 std::optional<DenialCause> StatusNotices::find_session_denial() const {
   if (!lease_.is_active()) return std::nullopt;
   for (const EdgeConnection& edge : client_.get_edges()) {
-    // A refused handshake from before the admission is outdated, because an edge has accepted one.
-    if (edge.is_denied() && ends_session(edge.get_denial_cause()) &&
-        edge.get_denial_time() > lease_.get_admission_time()) {
+    if (has_current_denial(edge, lease_) && ends_session(edge.get_denial_cause()))
       return edge.get_denial_cause();
-    }
   }
   return std::nullopt;
 }

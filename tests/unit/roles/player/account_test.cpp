@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "small_cluster.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -59,6 +60,32 @@ TEST(AccountTest, RevocationThatEndsDuringAPlayersOutageDoesNotStopIt) {
   cluster.run_for(3s);
   EXPECT_TRUE(is_playing(cluster, player));
   EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
+}
+
+TEST(AccountTest, DenialOfAHandshakeFromBeforeTheAdmissionIsNotReportedInALaterOutage) {
+  for (const std::size_t denying_index : {0, 1}) {
+    SmallCluster cluster{{}, 30, 0, 2};
+    TestNode& denying_edge = *cluster.get_edges()[denying_index];
+    dynamic_cast<edge::Edge&>(*denying_edge.node)
+        .set_revoked_viewers({cluster.get_keys().derive_viewer_id("restored")});
+    cluster.run_for(3s);
+    // The player asks both edges. Only a denial that follows the admission reaches it.
+    for_each_edge(cluster, [](edge::Edge& edge) { edge.set_joins_frozen(true); });
+    cluster.set_account("restored");
+    TestNode& player = cluster.add_player();
+    player.filter_datagram = [&](const Address&, Bytes& datagram) {
+      if (!has_packet_type(datagram, PacketType::denial)) return true;
+      return denying_edge.is_frozen = player.notices.contains(PlayerNotice::admitted);
+    };
+    cluster.run_for(300ms);
+    for_each_edge(cluster, [](edge::Edge& edge) { edge.set_joins_frozen(false); });
+    cluster.run_for(2s);
+    ASSERT_TRUE(is_playing(cluster, player));
+    ASSERT_TRUE(denying_edge.is_frozen);
+    cluster.get_edges()[1 - denying_index]->is_frozen = true;
+    cluster.run_for(5s);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
+  }
 }
 
 TEST(AccountTest, LimitStopsTheNewestStreamButNoReplacementOfACrashedOne) {
