@@ -198,6 +198,11 @@ struct EdgeStatus {
   // that has lost one should switch down at once, and request only what it cannot do without.
   // In a TrackSwitch it marks an offer that the player keeps until it has such a loss.
   bool has_request_surge = false;
+  // The edge knows that no random access point lies after this chunk and before start_sequence,
+  // or with awaits_start, up to latest_sequence.
+  SequenceNumber previous_start_sequence;
+  // It bounds the error of stream_time, and so of each age. Zero: at most 20 ms.
+  Duration clock_uncertainty{};
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

@@ -42,7 +42,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, start_age, takeover_age,
                        index_updates, match, is_outside_rollout, should_hold_keyframes,
-                       queue_ticket, has_request_surge))
+                       queue_ticket, has_request_surge, previous_start_sequence, clock_uncertainty))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))

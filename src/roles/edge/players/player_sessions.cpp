@@ -388,6 +388,10 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
                       context_.surge.is_input_queued();
   status.queue_delay = std::max(0us, context_.get_excess_backlog());
   status.awaits_start = session.needs_start && !session.start_sequence.is_set();
+  if (session.needs_start) {
+    status.previous_start_sequence = session.track->store.find_start_before(
+        status.awaits_start ? status.latest_sequence.get_next() : status.start_sequence);
+  }
   status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);
   if (session.next_track != nullptr) status.next_track_id = session.next_track->id;
   if (session.is_home) {

@@ -13,6 +13,12 @@ constexpr std::size_t max_random_access_count = 256;
 // Feeds use up to 12 times a chunk's size in parity, all at once. Later repairs use few stripes.
 constexpr Duration parity_retention = 250ms;
 
+// An upper bound, if the first chunk of an epoch names no predecessor.
+SequenceNumber get_predecessor(const ChunkHeader& header) {
+  const SequenceNumber bound{header.sequence.value - 1};
+  return header.predecessor.is_set() ? std::min(header.predecessor, bound) : bound;
+}
+
 }  // namespace
 
 ByteView StoredChunk::get_stripe(std::uint8_t index) {
@@ -37,22 +43,24 @@ void StoredChunk::release_parity_stripes() {
 void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk,
                            Duration clock_uncertainty) {
   if (header.sequence > latest_header_.sequence) {
+    if (get_predecessor(header) > latest_header_.sequence)
+      missing_sequence_ = get_predecessor(header);
     latest_header_ = header;
     latest_origin_time_ = origin_time;
-  }
-  if (random_access_sequences_.size() < max_random_access_count) {
-    history_sequence_ = std::min(history_sequence_, header.sequence);
+    clock_uncertainty_ = clock_uncertainty;
   }
   if (header.random_access_offset) {
     random_access_sequences_.insert(header.sequence);
     if (random_access_sequences_.size() > max_random_access_count) {
+      missing_sequence_ = std::max(missing_sequence_, *random_access_sequences_.begin());
       random_access_sequences_.erase(random_access_sequences_.begin());
-      history_sequence_ = *random_access_sequences_.begin();
     }
     if (header.sequence == *random_access_sequences_.rbegin()) random_access_time_ = origin_time;
   }
   chunks_.try_emplace(header.sequence, header, origin_time + clock_uncertainty,
                       std::move(sealed_chunk));
+  while (const StoredChunk* chunk = find_chunk(missing_sequence_))
+    missing_sequence_ = get_predecessor(chunk->get_header());
 }
 
 void ChunkStore::remove_expired(TimePoint now) {
@@ -74,9 +82,15 @@ SequenceNumber ChunkStore::choose_start_sequence(TimePoint now) const {
 }
 
 SequenceNumber ChunkStore::find_start_after(SequenceNumber sequence) const {
-  if (!chunks_.empty() && sequence.get_next() < history_sequence_) return sequence.get_next();
+  if (!chunks_.empty() && sequence < missing_sequence_) return sequence.get_next();
   const auto start = random_access_sequences_.upper_bound(sequence);
   return start == random_access_sequences_.end() ? SequenceNumber{} : *start;
+}
+
+SequenceNumber ChunkStore::find_start_before(SequenceNumber end_sequence) const {
+  const SequenceNumber bound = std::min(missing_sequence_, {end_sequence.value - 1});
+  const auto next = random_access_sequences_.lower_bound(end_sequence);
+  return next == random_access_sequences_.begin() ? bound : std::max(bound, *std::prev(next));
 }
 
 }  // namespace fogrelay::edge

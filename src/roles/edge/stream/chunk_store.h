@@ -71,21 +71,26 @@ class ChunkStore {
   [[nodiscard]] Duration get_stream_time(TimePoint now) const {
     return latest_header_.origin_time + (now - latest_origin_time_);
   }
+  // It bounds the error of get_stream_time.
+  [[nodiscard]] Duration get_clock_uncertainty() const { return clock_uncertainty_; }
   // The newest random access point, unless a player that joins now could not fetch it by its
   // deadline.
   [[nodiscard]] SequenceNumber choose_start_sequence(TimePoint now) const;
   // The start for a player that has waited since the chunk `sequence`, even if it has expired:
   // the player must play or skip every chunk from there. It is not set if none has come yet.
   [[nodiscard]] SequenceNumber find_start_after(SequenceNumber sequence) const;
+  // The newest sequence number before `end_sequence` that is or may be a random access point.
+  [[nodiscard]] SequenceNumber find_start_before(SequenceNumber end_sequence) const;
 
  private:
   const Settings& settings_;
   ChunkMap chunks_;
   ChunkHeader latest_header_;
   TimePoint latest_origin_time_;
+  Duration clock_uncertainty_{};  // Of latest_origin_time_.
   SequenceNumber expired_sequence_;
   std::set<SequenceNumber> random_access_sequences_;
-  SequenceNumber history_sequence_{UINT64_MAX};  // That set is complete from this chunk on.
+  SequenceNumber missing_sequence_;  // That set is complete after this chunk.
   TimePoint random_access_time_ = infinite_past;
 };
 

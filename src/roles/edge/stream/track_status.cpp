@@ -3,6 +3,13 @@
 #include "wire/credentials.h"
 
 namespace fogrelay::edge {
+namespace {
+
+// Half the round trip to a near origin. Reporting it would lengthen every status and delay every
+// skip.
+constexpr Duration max_unreported_uncertainty = 20ms;
+
+}  // namespace
 
 void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTrack& track,
                          EdgeStatus& status) {
@@ -10,6 +17,8 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
   status.latest_sequence = store.get_latest_header().sequence;
   status.expired_sequence = store.get_expired_sequence();
   status.stream_time = store.get_stream_time(now);
+  if (store.get_clock_uncertainty() > max_unreported_uncertainty)
+    status.clock_uncertainty = store.get_clock_uncertainty();
   status.latest_age = status.stream_time - store.get_latest_header().origin_time;
   const auto start = store.get_chunks().find(status.start_sequence);
   if (start != store.get_chunks().end() &&

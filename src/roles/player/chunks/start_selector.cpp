@@ -15,10 +15,7 @@ constexpr double max_offer_wait_ratio = 0.25;
 }  // namespace
 
 void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
-  // The answer to an earlier update names no start, or one that need not be the first.
-  const bool is_outdated = now > start_request_time_ && status.echoed_send_time != 0us &&
-                           TimePoint{status.echoed_send_time} < start_request_time_;
-  if (assembler_.is_started() || is_outdated) return;
+  if (assembler_.is_started()) return;
   has_search_gap_ |= stream_.is_edge_behind() ||
                      (searched_sequence_.is_set() && searched_sequence_ < status.expired_sequence);
   if (has_search_gap_ && searched_sequence_.is_set() &&
@@ -26,9 +23,10 @@ void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
     // After an outage the edge may name a later keyframe than the first, so the player looks
     // itself.
     search_keyframe(now);
+  } else if (searched_sequence_.is_set() && status.previous_start_sequence > searched_sequence_) {
+    // An edge that has admitted the player later has not searched the chunks before that. Its
+    // answer to the next update names the first start.
   } else if (status.awaits_start) {
-    // An edge that announces a later admission has not searched the chunks before it.
-    if (status.echoed_send_time == 0us && searched_sequence_.is_set()) return;
     searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);
   } else if (status.start_sequence.is_set() && !is_start_too_old(now, status)) {
     // Without a bound, the assembler marks the chunks as a backlog, which edges serve last. That
@@ -80,7 +78,7 @@ bool StartSelector::limit_backlog(TimePoint now, double link_load, bool awaits_s
   }
   has_declined_backlog_ = true;
   assembler_.cancel_start();
-  record_admission(now, admission_sequence_);
+  record_admission(admission_sequence_);
   return true;
 }
 

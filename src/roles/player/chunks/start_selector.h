@@ -12,13 +12,12 @@ class StartSelector {
   StartSelector(const Settings& settings, StreamInfo& stream, ChunkAssembler& assembler)
       : settings_(settings), stream_(stream), assembler_(assembler) {}
 
-  void record_admission(TimePoint now, SequenceNumber latest_sequence) {
+  void record_admission(SequenceNumber latest_sequence) {
     admission_sequence_ = searched_sequence_ = latest_sequence;
-    start_request_time_ = now;
   }
   // Replaces record_admission for the target of a switch.
-  void record_switch(TimePoint now, SequenceNumber start_sequence) {
-    record_admission(now, {start_sequence.value - 1});
+  void record_switch(SequenceNumber start_sequence) {
+    record_admission({start_sequence.value - 1});
     is_switch_ = true;
   }
   void handle_status(TimePoint now, const EdgeStatus& status);
@@ -54,7 +53,6 @@ class StartSelector {
   ChunkAssembler& assembler_;
   SequenceNumber admission_sequence_;
   SequenceNumber searched_sequence_;
-  TimePoint start_request_time_;  // Later updates ask for the first start after admission.
   std::optional<TimePoint> offer_end_time_;
   std::uint32_t burst_size_ = 0;
   bool is_switch_ = false;

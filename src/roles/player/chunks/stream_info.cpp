@@ -11,6 +11,7 @@ constexpr double clock_aging_ratio = 0.001;  // Lets a newer sample win, as cloc
 constexpr Duration publication_delay = 100ms;
 // Covers the difference between two edges' estimates of the stream's clock.
 constexpr Duration max_edge_clock_skew = 250ms;
+constexpr Duration max_clock_uncertainty = 1s;  // No edge reports more.
 
 }  // namespace
 
@@ -104,11 +105,12 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
     clock_.min_rtt_time = now;
   }
   const std::uint32_t epoch = status.latest_sequence.get_epoch();
+  const Duration error = rtt / 2 + std::clamp(status.clock_uncertainty, 0us, max_clock_uncertainty);
   const bool is_more_exact =
-      rtt < clock_.rtt + scale_duration(now - clock_.time, clock_aging_ratio);
+      error < clock_.error + scale_duration(now - clock_.time, clock_aging_ratio / 2);
   const Duration offset = (now - rtt / 2).time_since_epoch() - status.stream_time;
   // The first status may be an announcement that waited for a frozen player.
-  const Duration joint_error = (rtt + clock_.rtt) / 2;
+  const Duration joint_error = error + clock_.error;
   const bool is_contradicted = clock_.offset - offset > joint_error + max_edge_clock_skew;
   // An edge corrects a clock that it has read through a queue. The old one would skip too early.
   const bool is_corrected = offset - clock_.offset > joint_error;
@@ -120,7 +122,7 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
       const Duration step = clock_.offset - offset;
       // The bounds from the wrong clock are too late, and would keep requests from becoming due.
       if (is_from_announcement || is_contradicted)
-        deadlines_.lower_bounds(std::max(0us, step + (rtt - clock_.rtt) / 2));
+        deadlines_.lower_bounds(std::max(0us, step + error - clock_.error));
       // Two edges disagree. Requests follow the earlier deadlines, and skips the later ones.
       if (!is_from_announcement && step > joint_error) {
         clock_.disputed_step = step;
@@ -129,7 +131,7 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
     }
     clock_.epoch = epoch;
     clock_.offset = offset;
-    clock_.rtt = rtt;
+    clock_.error = error;
     clock_.time = now;
   }
 }

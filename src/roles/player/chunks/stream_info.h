@@ -36,8 +36,8 @@ class StreamInfo {
   [[nodiscard]] TimePoint get_earliest_send_time(const EdgeStatus& status) const;
   // An upper bound on when the edge sent `status`, on the player's clock.
   [[nodiscard]] TimePoint get_latest_send_time(const EdgeStatus& status) const;
-  // Half the round trip behind the clock estimate, which bounds its error.
-  [[nodiscard]] Duration get_clock_error() const { return clock_.rtt / 2; }
+  // Half the round trip behind the clock estimate, plus the uncertainty of that edge's clock.
+  [[nodiscard]] Duration get_clock_error() const { return clock_.error; }
   // By how much an edge has recently moved the deadlines earlier than another reply had allowed.
   [[nodiscard]] Duration get_disputed_step(TimePoint now) const {
     return now < clock_.dispute_end_time ? clock_.disputed_step : 0us;
@@ -103,7 +103,7 @@ class StreamInfo {
   struct Clock {
     std::uint32_t epoch = 0;
     Duration offset{};  // These three are of the most exact sample.
-    Duration rtt{};
+    Duration error{};
     TimePoint time;
     Duration min_rtt{};
     std::optional<TimePoint> min_rtt_time;

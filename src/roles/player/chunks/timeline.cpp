@@ -44,7 +44,7 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   get_current().set_end_sequence(now, offer.end_sequence);
   append_segment(now, offer.status.track_id, offer.status.start_sequence);
   get_assembler().set_paused(true);
-  get_current().get_start().record_switch(receive_time, offer.status.start_sequence);
+  get_current().get_start().record_switch(offer.status.start_sequence);
   get_current().handle_status(receive_time, offer.status, rtt);
   for (const LeftStripe& stripe : left_stripes_) {
     if (stripe.header.track_id == offer.status.track_id)

@@ -242,8 +242,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     timeline_.set_suspended(false);
   }
   if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
-  if (is_admission)
-    timeline_.get_current().get_start().record_admission(now, status.latest_sequence);
+  if (is_admission) timeline_.get_current().get_start().record_admission(status.latest_sequence);
   timeline_.get_current().handle_status(now, status, rtt);
   if (send_time >= edge.get_request_time() &&
       edge.reported_supply.fog_count + edge.reported_supply.direct_count >= data_stripe_count)

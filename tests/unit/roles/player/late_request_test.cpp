@@ -54,7 +54,7 @@ class LateRequestTest : public testing::Test, private PlayerOutput {
 };
 
 TEST_F(LateRequestTest, DeclinesAnOldStartFromAnEdgeThatIsCatchingUp) {
-  subscription.get_start().record_admission(TimePoint{10050ms}, make_sequence(99));
+  subscription.get_start().record_admission(make_sequence(99));
   receive_reply(make_reply(10s, 99));
   receive_reply(make_reply(10200ms, 83, make_sequence(83)));
   EXPECT_FALSE(timeline.get_assembler().is_started());
@@ -97,6 +97,29 @@ TEST_F(LateRequestTest, SkipWaitsForTheLaterOfTwoEdgesClocks) {
   EXPECT_EQ(timeline.get_counters().skipped_count, 0);
   timeline.run_tick(TimePoint{12400ms});
   EXPECT_EQ(timeline.get_counters().skipped_count, 3);
+}
+
+TEST_F(LateRequestTest, SkipWaitsOutTheUncertaintyOfTheEdgesClock) {
+  // The only edge's clock is 400 ms ahead. Chunk 100 has its deadline at 12 s.
+  EdgeStatus status = make_reply(10s, 100, make_sequence(100));
+  status.stream_time += 400ms;
+  status.latest_age += 400ms;
+  status.clock_uncertainty = 400ms;
+  subscription.handle_status(TimePoint{10050ms}, status, rtt);
+  timeline.run_tick(TimePoint{12s - rtt});
+  EXPECT_EQ(timeline.get_counters().skipped_count, 0);
+  timeline.run_tick(TimePoint{12400ms});
+  EXPECT_EQ(timeline.get_counters().skipped_count, 1);
+}
+
+TEST_F(LateRequestTest, ExactClockOverALongerPathReplacesAnUncertainOne) {
+  EdgeStatus status = make_reply(10s, 100, make_sequence(100));
+  status.stream_time += 100ms;
+  status.clock_uncertainty = 400ms;
+  subscription.handle_status(TimePoint{10010ms}, status, 20ms);
+  receive_reply(make_reply(10100ms, 101));
+  const ChunkHeader header{.sequence = make_sequence(100), .origin_time = 10s};
+  EXPECT_EQ(timeline.get_stream().get_origin_time(header), TimePoint{10s});
 }
 
 TEST_F(LateRequestTest, IgnoresAnOfferThatWaitedDuringASuspension) {

@@ -91,10 +91,27 @@ TEST_F(SubscriptionTest, ChunkFromASingleFogNodeShowsThatTheStreamOutlastsTheEdg
 }
 
 TEST_F(SubscriptionTest, LaterAdmissionAtAnotherEdgeDoesNotMoveTheKeyframeSearch) {
-  first.get_start().record_admission(now, sequence);
-  first.handle_status(now + 600ms, {.latest_sequence = {sequence.value + 12}, .awaits_start = true},
+  first.get_start().record_admission(sequence);
+  first.handle_status(now + 600ms,
+                      {.latest_sequence = {sequence.value + 12},
+                       .awaits_start = true,
+                       .previous_start_sequence = {sequence.value + 2}},
                       10ms);
   EXPECT_EQ(first.get_start().get_playback_position(), sequence.get_next());
+}
+
+TEST_F(SubscriptionTest, LaterAdmissionAtAnotherEdgeDoesNotStartAtTheSecondKeyframe) {
+  first.get_start().record_admission(sequence);
+  const SequenceNumber first_keyframe{sequence.value + 2};
+  EdgeStatus status{.latest_sequence = {sequence.value + 10},
+                    .start_sequence = {sequence.value + 7},
+                    .previous_start_sequence = first_keyframe};
+  first.handle_status(now + 1s, status, 10ms);
+  EXPECT_FALSE(first.get_assembler().is_started());
+  status.start_sequence = first_keyframe;
+  status.previous_start_sequence = sequence;
+  first.handle_status(now + 1100ms, status, 10ms);
+  EXPECT_EQ(first.get_assembler().get_next_sequence(), first_keyframe);
 }
 
 TEST_F(SubscriptionTest, CountsASignedChunkOfAnotherTrackAsCorrupt) {
@@ -106,7 +123,7 @@ TEST_F(SubscriptionTest, CountsASignedChunkOfAnotherTrackAsCorrupt) {
 
 TEST_F(SubscriptionTest, NarrowLineDeclinesOnlyAStartThatPrecedesTheAdmission) {
   for (auto [subscription, start] : {std::pair{&first, sequence}, {&second, sequence.get_next()}}) {
-    subscription->get_start().record_admission(now, sequence);
+    subscription->get_start().record_admission(sequence);
     subscription->handle_status(now, {.start_sequence = start}, 10ms);
     ASSERT_TRUE(subscription->get_assembler().is_started());
     subscription->get_start().limit_backlog(now, /*link_load=*/2);
