@@ -257,6 +257,10 @@ bool RenditionSwitcher::must_step_down(TimePoint now, bool is_refused) const {
     return loss_count > 1 || delay > get_backlog_budget(settings_);
   }
   // An edge refuses no grant for the repairs that replace slow nodes, so its queue is the evidence.
+  const bool is_repair_refused = std::ranges::any_of(client_.get_edges(), [&](const auto& edge) {
+    return edge.repair_refusal_end_time > now - deadline;
+  });
+  if (!is_refused && !is_repair_refused && !was_delayed) return false;
   return held_time && first_guarded_sequence_.is_set() && loss_count >= min_unrefused_loss_count &&
          client_.get_edges().get_current().queue_delay >
              scale_duration(deadline, late_edge_ratio) &&

@@ -71,6 +71,39 @@ TEST(StepDownTest, SurvivingNodesCarryTheLowestRenditionWithoutAScheduler) {
   EXPECT_GT(player.fog_byte_count, 0.9 * 4 * 500'000 / 8);
 }
 
+// With keyframes 0.5 s apart, the hold alone delays no chunk by half the playout deadline.
+TEST(StepDownTest, ShortOutageLowersOnlyPlayersThatWereRefusedOrDelayed) {
+  for (const Duration outage_duration : {500ms, 700ms}) {
+    SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
+    cluster.set_keyframe_interval(500ms);
+    const std::vector<TestNode*> players = add_settled_players(cluster);
+    std::set<const TestNode*> short_players;
+    const TimePoint end_time = cluster.get_time() + outage_duration;
+    for (TestNode* player : players) {
+      player->max_delay = 0us;
+      player->filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
+        return cluster.is_edge(source) || source.get_ipv4() % 2 == 0 ||
+               cluster.get_time() >= end_time;
+      };
+      player->observe_message = [&, player](const ControlMessage& message) {
+        const auto* status = std::get_if<EdgeStatus>(&message);
+        if (std::holds_alternative<RepairRefusal>(message) ||
+            (status != nullptr && status->retry_after > 0us))
+          short_players.insert(player);
+      };
+    }
+    while (cluster.get_time() < end_time + 3s) {
+      cluster.run_for(5ms);
+      for (const TestNode* player : players) {
+        ASSERT_TRUE(player->last_track_id == TrackId{7} || short_players.contains(player))
+            << "outage of " << outage_duration / 1ms << " ms";
+        if (player->max_delay > 1s) short_players.insert(player);
+      }
+    }
+    for (const TestNode* player : players) expect_continuous_playback(*player);
+  }
+}
+
 TEST(StepDownTest, OnlyAPlayerWithALowerRenditionHoldsKeyframes) {
   SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
   const std::vector<TestNode*> players = add_settled_players(cluster);
