@@ -25,3 +25,8 @@ the two handshakes. The first edge admitted it, and the second one's denial arri
 player reported that denial, although fog nodes still served it. Only denials that end a session were compared with the admission; now all are.
 
 Three versions of the test passed without the fix, because an admission discards the other channels unless their handshakes are under way.
+
+## A restart is no new viewer
+
+In 101100690, an edge admitted a restarted player while joins were frozen and another player waited to rejoin. `restart_lost_admission` requires
+that, and `returning_player_overtaken` forbade it. The second rule now exempts a restart of the same account within the grace period.

@@ -252,13 +252,22 @@ class AdmissionChecker {
         find_acceptances(acceptance.server, {time - player_silence_timeout, time}), is_in_force);
   }
 
+  // True if `session` takes over the admission of its viewer's previous process.
+  [[nodiscard]] bool is_restart(const SessionRecord& session) const {
+    const SessionRecord* previous = find_session(session.node, session.join_time - 1us);
+    return previous != nullptr && session.previous_end_cause == SessionEnd::exit &&
+           previous->account_index == session.account_index && previous->admission_time &&
+           session.join_time - previous->end_time < description_.grace_period;
+  }
+
   void check_queue_order(const QueuePeriod& period) {
     const SessionRecord* waiting = find_session(period.player, period.end);
     if (waiting == nullptr || !waiting->is_rejoin) return;
     const RunTime end = std::min(period.end, waiting->admission_time.value_or(waiting->end_time));
     for (const Acceptance* entry : list_unreported(period.edge, {period.start, end})) {
       const Acceptance& acceptance = *entry;
-      if (!find_joining_session(acceptance)->is_rejoin && !is_repeated(acceptance, period.start)) {
+      const SessionRecord& joining = *find_joining_session(acceptance);
+      if (!joining.is_rejoin && !is_restart(joining) && !is_repeated(acceptance, period.start)) {
         candidates_[period.edge].erase(entry);
         add_violation("returning_player_overtaken", acceptance.time, period.edge,
                       fmt::format("player {} joined while player {} waited to rejoin",

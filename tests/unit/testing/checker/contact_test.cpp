@@ -354,6 +354,26 @@ TEST_F(GracePeriodTest, AReturningPlayerGoesFirstInTheQueue) {
   }
 }
 
+TEST_F(GracePeriodTest, OnlyARestartOfTheSameAccountWithinTheGracePeriodMayOvertake) {
+  const auto count_violations = [&](RunTime leave_time, std::uint32_t account_index) {
+    freeze_player(11s);
+    rejoin(11s);
+    admit_player(second_player);
+    get_node(second_player).record_leave(leave_time);
+    get_node(second_player).record_account(account_index);
+    trace_message(edge, 11020ms, Direction::received, player, PlayerUpdate{});
+    trace_message(edge, 11020ms, Direction::sent, player, EdgeStatus{});
+    trace_message(edge, 13s, Direction::received, second_player, PlayerUpdate{});
+    trace_message(edge, 13s, Direction::sent, second_player, EdgeStatus{.is_admitted = true});
+    trace_message(edge, 14s, Direction::sent, player, EdgeStatus{});
+    admit_player(second_player, 13020ms);
+    return find_violations("admission")["returning_player_overtaken"];
+  };
+  EXPECT_EQ(count_violations(12s, 0), 0);
+  EXPECT_EQ(count_violations(12s, 1), 1);
+  EXPECT_EQ(count_violations(7s, 0), 1);
+}
+
 TEST_F(GracePeriodTest, AnAdmissionThatIsRepeatedOverAnotherTransportOvertakesNobody) {
   for (const bool is_cancelled : {false, true}) {
     freeze_player(11s);
@@ -406,6 +426,7 @@ TEST_F(GracePeriodTest, AnAcceptanceBelongsToTheProcessThatRequestedIt) {
     trace_message(second_player, 12990ms, Direction::sent, edge,
                   PlayerUpdate{.player_id = replaced_id});
     get_node(second_player).record_leave(13s);
+    get_node(second_player).record_account(1);
     get_node(second_player).record_join(13s);
     trace_message(second_player, 13s, Direction::sent, edge, PlayerUpdate{.player_id = new_id});
     trace_message(edge, 11020ms, Direction::received, player, PlayerUpdate{});
