@@ -182,6 +182,15 @@ std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, Pee
   if (!predecessor) return std::nullopt;
   EdgeSession& successor = sessions_[peer];
   successor.lease_issuer.predecessor_player_id = predecessor->lease_issuer.player_id;
+  if (!predecessor->has_left() && takeover_times_.size() < HeldSessions::max_session_count)
+    takeover_times_[predecessor->key.value()] = now;
+  release_to_successor(*predecessor);
+  // An admission ends with its match. The limits of a restart suit a few players, and would
+  // overcommit the edges if the whole audience used them.
+  if (const std::optional<MatchId>& match = predecessor->match;
+      match && !match->covers_match(context_.config.get_current_match(match->stream_id))) {
+    return std::nullopt;
+  }
   const StripeUsage<std::uint32_t>& counts = predecessor->entitlement.get_usage().stripe_counts;
   const bool is_reserved = predecessor->track->stream == successor.track->stream &&
                            counts.entitled + counts.held_fog + counts.held_direct > 0;
@@ -190,9 +199,6 @@ std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, Pee
   const bool needs_more_egress =
       successor.join_class == JoinClass::edge_only &&
       counts.held_fog + predecessor->supply.get_usage().stripe_counts.fog > 0;
-  if (!predecessor->has_left() && takeover_times_.size() < HeldSessions::max_session_count)
-    takeover_times_[predecessor->key.value()] = now;
-  release_to_successor(*predecessor);
   return is_reserved && !needs_more_egress ? JoinPriority::reserved_restart : JoinPriority::restart;
 }
 

@@ -48,8 +48,8 @@ class PlayerSessions {
   void handle_leave(TimePoint now, PeerIndex peer, bool may_restart);
   // Ends an admitted session of the same viewer that has recently left, or whose renewal is
   // overdue, and gives its entitlement to the waiting `peer`. Returns its new priority, or nullopt
-  // if there is none. A player that has run beside a session is another device, and does not
-  // replace it.
+  // if there is none, or its match has ended. A player that has run beside a session is another
+  // device, and does not replace it.
   [[nodiscard]] std::optional<JoinPriority> take_over_session(TimePoint now, PeerIndex peer,
                                                               TimePoint player_start_time);
   // Ends the held sessions whose grace period is over.
