@@ -55,6 +55,7 @@ void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
     keyless_sequence_ = std::max(keyless_sequence_, header.sequence);
   if (header.sequence > verified_sequence_) {
     verified_sequence_ = header.sequence;
+    verified_origin_time_ = header.origin_time;
     verified_key_id_ = header.key_id;
   }
   if (const std::optional<TimePoint> origin_time = get_origin_time(header)) {
@@ -139,6 +140,12 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
 std::optional<TimePoint> StreamInfo::get_origin_time(const ChunkHeader& header) const {
   if (header.sequence.get_epoch() != clock_.epoch) return std::nullopt;
   return TimePoint{header.origin_time + clock_.offset};
+}
+
+std::optional<TimePoint> StreamInfo::find_min_verified_origin_time() const {
+  if (!verified_sequence_.is_set() || verified_sequence_.get_epoch() != clock_.epoch)
+    return std::nullopt;
+  return TimePoint{verified_origin_time_ + clock_.offset} - clock_.error;
 }
 
 TimePoint StreamInfo::get_earliest_send_time(const EdgeStatus& status) const {

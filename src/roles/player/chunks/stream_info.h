@@ -32,6 +32,8 @@ class StreamInfo {
 
   // The chunk's origin time on the player's clock, if that epoch's clock is known.
   [[nodiscard]] std::optional<TimePoint> get_origin_time(const ChunkHeader& header) const;
+  // A lower bound on the origin time of the highest verified chunk, if its epoch's clock is known.
+  [[nodiscard]] std::optional<TimePoint> find_min_verified_origin_time() const;
   // A lower bound on when the edge sent `status`, on the player's clock.
   [[nodiscard]] TimePoint get_earliest_send_time(const EdgeStatus& status) const;
   // An upper bound on when the edge sent `status`, on the player's clock.
@@ -127,7 +129,8 @@ class StreamInfo {
   Duration chunk_interval_ = 100ms;
   Bitrate recent_wire_rate_;
   SequenceNumber latest_sequence_;
-  SequenceNumber verified_sequence_;  // These two are of the highest verified chunk.
+  SequenceNumber verified_sequence_;  // These three are of the highest verified chunk.
+  Duration verified_origin_time_{};   // On its epoch's clock.
   std::uint32_t verified_key_id_ = 0;
   SequenceNumber edge_sequence_;  // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;

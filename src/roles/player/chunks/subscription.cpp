@@ -114,8 +114,11 @@ std::vector<SequenceNumber> Subscription::take_unannounced_chunks(TimePoint hori
 
 void Subscription::report_gap(TimePoint now) {
   const SequenceNumber position = start_.get_playback_position();
-  const TimePoint news_time =
-      std::max(assembler_.get_played_origin_time(), stream_.get_status_bound());
+  // A chunk that played before its epoch's clock was known has only the time of its arrival.
+  const TimePoint played_time =
+      std::min(assembler_.get_played_origin_time(),
+               stream_.find_min_verified_origin_time().value_or(infinite_future));
+  const TimePoint news_time = std::max(played_time, stream_.get_status_bound());
   if (position.is_set() && (now - news_time > settings_.playout_deadline || lacks_stream(now))) {
     assembler_.report_gap(position);
   }

@@ -17,10 +17,13 @@ constexpr std::uint32_t new_start_index = 50;
 // new_start_index. Each event is recorded as text.
 class SwitchRecorder final : PlayerOutput {
  public:
-  SwitchRecorder() {
+  // Without `has_clock`, the first status does not date the chunks.
+  explicit SwitchRecorder(bool has_clock = true) {
     timeline_.select_track(now_, old_track);
     timeline_.set_rendition({.track_id = old_track});
-    timeline_.get_current().handle_status(now_, make_status(old_track, 10), 10ms);
+    EdgeStatus status = make_status(old_track, 10);
+    if (!has_clock) status.latest_sequence = {};
+    timeline_.get_current().handle_status(now_, status, 10ms);
   }
 
   void deliver_chunk(TrackId track_id, std::uint32_t index) {
@@ -43,6 +46,13 @@ class SwitchRecorder final : PlayerOutput {
            ByteView{chunk}.subspan(stripe_index * size, size)},
           std::nullopt);
     });
+  }
+  // The reply names chunk 10, which was `age` old, and has taken `rtt`.
+  void deliver_reply(Duration age, Duration rtt) {
+    EdgeStatus status = make_status(old_track, 10);
+    status.echoed_send_time = now_.time_since_epoch() - rtt;
+    status.stream_time = status.latest_age = age;
+    timeline_.get_current().handle_status(now_, status, rtt);
   }
   void hold_keyframe() {
     timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
@@ -172,6 +182,15 @@ TEST(TimelineTest, RangesOfTwoSubscriptionsMeetAtTheKeyframe) {
       EXPECT_EQ(recorder.get_events(), test.expected_events) << test.name;
     }
   }
+}
+
+TEST(TimelineTest, ReportsAGapOnceALateClockShowsThatThePlayedChunkWasOld) {
+  SwitchRecorder recorder{/*has_clock=*/false};
+  recorder.run_for(1s);
+  recorder.deliver_chunk(old_track, 10);
+  recorder.deliver_reply(/*age=*/700ms, /*rtt=*/2300ms);
+  recorder.run_for(20ms);
+  EXPECT_EQ(recorder.get_events(), " track:1 1:10 gap");
 }
 
 TEST(TimelineTest, CountersCoverBothSubscriptions) {
