@@ -110,6 +110,8 @@ std::optional<TimePoint> AccessLink::pass_downlink(const Envelope& envelope,
   }
   std::optional<TimePoint> time = envelope.time;
   if (shapes_downlink_) {
+    // The host has reset the TCP connections of a process that was killed, so their senders stop.
+    if (!is_udp && envelope.destination_port != port_) return drop_packet(LinkOutcome::filtered);
     time = enqueue_packet(envelope.time, envelope.transport,
                           get_wire_size(envelope.transport, datagram_size));
     if (!time) return drop_packet(LinkOutcome::downlink_overflow);

@@ -210,5 +210,18 @@ TEST(AccessLinkTest, PlayerSlowLimitsTheDownlinkRate) {
   EXPECT_EQ(fixture.player_link.pass_downlink({.source = fixture.edge}, 972), TimePoint{4ms});
 }
 
+TEST(AccessLinkTest, OnlyUdpPacketsToAnEarlierProcessLoadTheDownlink) {
+  for (const Transport transport : {Transport::udp, Transport::tcp}) {
+    LinkFixture fixture(create_test_scenario(1, 1));
+    fixture.player_link.apply_faults({.max_rate_mbps = 1});
+    fixture.player_link.open_socket(2);
+    (void)fixture.player_link.pass_downlink(
+        {.source = fixture.edge, .destination_port = 1, .transport = transport}, 972);
+    EXPECT_EQ(
+        fixture.player_link.pass_downlink({.source = fixture.edge, .destination_port = 2}, 972),
+        TimePoint{transport == Transport::udp ? 16ms : 8ms});
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::harness
