@@ -592,10 +592,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   [[nodiscard]] OriginStatus get_reader_status(TimePoint now, TrackId track_id) const override {
     OriginStatus status = get_status(now, track_id);
     std::size_t verified_count = status.unverified_epoch ? 0 : 1;
+    bool lacks_chunks = false;
     for (const OriginLink& peer : peers_.get_links()) {
       const OriginStatus* peer_status = peer.find_track_status(track_id);
       if (peer_status == nullptr || !peer.is_responsive(now)) continue;
       verified_count += peer_status->unverified_epoch ? 0 : 1;
+      lacks_chunks |= !find_missing_chunks(log_.get_track(track_id), *peer_status).empty();
       if (peer_status->chain_end && peer_status->epoch == status.epoch) {
         status.chain_end = {std::max(peer_status->chain_end->sequence, status.published_sequence),
                             now - peer.answered_time + peer_status->chain_end->age};
@@ -603,6 +605,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     }
     status.is_current &= 2 * verified_count > config_.origins.size();
     if (!status.chain_end) {
+      // A leader that does not answer may have published every chunk that it shared with a peer.
+      status.is_current &= !lacks_chunks;
       status.chain_end = {log_.get_track(track_id).find_chain_end(config_.cluster->settings),
                           now - leadership_.get_quorum_time(now)};
     }

@@ -214,6 +214,25 @@ TEST_F(PublishedChainTest, CopyOmitsChunksThatTheSurvivorNeverPublished) {
   EXPECT_EQ(cluster_.read_log(standby_).sealed_chunks.size(), published_count);
 }
 
+TEST_F(PublishedChainTest, CopyWaitsForAChunkThatOnlyTheOtherStandbyHas) {
+  block_paths(cluster_, {leader_}, {other_standby_});
+  cluster_.run_for(1s);
+  run_until_next_seal(cluster_);
+  cluster_.get_host(standby_).max_send_size = 1200;  // It drops stripes, but no status.
+  cluster_.blocked_paths.insert({leader_, standby_});
+  const RecordedChunk& chunk = cluster_.sealed_chunks.rbegin()->second;
+  cluster_.blocked_paths.insert({{near_edge, standby_},
+                                 {near_edge, other_standby_},
+                                 {far_edge, standby_},
+                                 {far_edge, other_standby_}});
+  cluster_.run_for(20ms);
+  ASSERT_TRUE(chunk.is_received);
+  cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  cluster_.schedule_event(
+      400ms, [this] { cluster_.get_host(standby_).max_send_size = max_datagram_size; });
+  expect_copy_has_received_chunks(cluster_, other_standby_);
+}
+
 // Each origin runs for 26 ms per period. The periods differ, so the relative phases vary.
 TEST_F(PublishedChainTest, CopyFromCpuLimitedOriginsHasEveryReceivedChunk) {
   for (const int index : {0, 1, 2}) {
