@@ -42,9 +42,13 @@ std::optional<SwitchPosition> SwitchPoints::find_successor(const SwitchPoints& t
                                                            TimePoint min_origin_time,
                                                            Duration max_skew) const {
   for (const Point& point : target.points_) {
-    // A slower encoder may deliver a moment late that this track has already had.
+    // A slower encoder, or the next leader, may deliver a moment that this track has already had.
+    const auto is_same_moment = [&](const Point& own_point) {
+      return own_point.id && own_point.id == point.id &&
+             std::chrono::abs(own_point.origin_time - point.origin_time) <= max_skew;
+    };
     if (point.origin_time > latest_origin_time_ && point.origin_time >= min_origin_time &&
-        find_partner(point, max_skew) == nullptr) {
+        std::ranges::none_of(points_, is_same_moment)) {
       return SwitchPosition{latest_sequence_.get_next(), point.sequence};
     }
   }

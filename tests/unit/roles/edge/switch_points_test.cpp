@@ -38,6 +38,18 @@ TEST(SwitchPointsTest, SuccessorOfAStoppedTrackRepeatsNoMomentOfASlowerEncoder) 
             (SwitchPosition{make_sequence(21), make_sequence(12)}));
 }
 
+TEST(SwitchPointsTest, SuccessorOfAStoppedTrackRepeatsNoMomentInTheNextEpoch) {
+  const SwitchPoints stopped = make_points({1, 2}, 10);
+  SwitchPoints target = make_points({1}, 4);
+  target.add_chunk({.sequence = SequenceNumber::from_parts(2, 3), .switch_point = 2},
+                   TimePoint{2001ms});
+  EXPECT_EQ(stopped.find_successor(target, {}, 4500ms), std::nullopt);
+  const auto next_keyframe = SequenceNumber::from_parts(2, 7);
+  target.add_chunk({.sequence = next_keyframe, .switch_point = 3}, TimePoint{3s});
+  EXPECT_EQ(stopped.find_successor(target, {}, 4500ms),
+            (SwitchPosition{make_sequence(21), next_keyframe}));
+}
+
 TEST(SwitchPointsTest, KeyframeOfARestartedEncoderIsNotThatOfItsEarlierRun) {
   const SwitchPoints stopped = make_points({1, 2, 3}, 10);
   const SwitchPoints restarted = make_points({1, 2}, 4, 20s);
