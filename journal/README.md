@@ -164,6 +164,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [match-end](match-end.md): Ending a match for players and fog nodes.
 - [stream-index](stream-index.md): One signed, replicated index of epochs, matches, periods and cues replaces the guesses of edges and packagers.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
+- [skips-within-a-session](skips-within-a-session.md): Wrong answers at a start, a switch or a failover, and the facts that players lacked.
 - [cumulative-counts](cumulative-counts.md): Chunk totals that `sessions` merges, and the size of a week of records.
 - [session-records](session-records.md): Recording what each account saw.
 - [rehearsal](rehearsal.md): Real players against a deployed cluster, and how servers tell them from viewers.
@@ -332,7 +333,7 @@ model testers and a code review made at that commit.
 - [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`.
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node did not yield on a nearly full uplink.
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
-- [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skip up to 0.4 s early if an origin fails over while an edge's outgoing packets are delayed by 0.8 s. *Open.*
+- [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skipped up to 0.4 s early if an origin failed over while an edge's outgoing packets were delayed by 0.8 s.
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
