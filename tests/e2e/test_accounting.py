@@ -8,6 +8,7 @@ import time
 
 from cluster import wait_for_log, wait_for_playback
 from fleet import export_bytes, parse_csv
+from key_rotation import rotate_cluster_keys
 from operator_commands import Operator
 from processes import BUILD_DIRECTORY, stop_process, wait_until
 
@@ -54,6 +55,31 @@ def test_crash_of_a_scheduler_loses_no_credit(start_cluster, stream_path):
     ((isp_name, credited_count),) = export_bytes(operator, "isp").items()
     assert isp_name == "'=1+1" and len(export_bytes(operator, "box")) == len(boxes)
     assert credited_count < sum(box.get_metric("fog_sent_bytes_total") for box in boxes)
+
+
+def test_scheduler_that_is_down_during_a_key_rotation_loses_no_credit(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 3)
+    operator = Operator(cluster)
+    (scheduler,) = cluster.get_members("scheduler")
+    cluster.kill_member(*cluster.get_members("player"))
+    player = cluster.start_player()
+    wait_until(lambda: list(cluster.directory.rglob("scheduler-0/deliveries/*.json")), "a write")
+    wait_for_playback([player], 3)
+
+    cluster.kill_member(scheduler)
+    rotate_cluster_keys(cluster, operator, "--skip-unreachable")
+    cluster.restart_member(scheduler)
+    operator.wait_until_ready(scheduler)
+    wait_for_playback([player], 3)
+    player.stop()
+
+    played_count = sum(event["fog_bytes"] for event in player.read_events("play"))
+    wait_until(
+        lambda: export_bytes(operator, "source")["fog"] >= played_count,
+        f"the credit of {played_count} played bytes",
+        interval_s=1,
+    )
+    assert scheduler.get_metrics()["scheduler_invalid_receipts_total"] == 0
 
 
 def test_scheduler_with_an_empty_disk_restores_its_credit(start_cluster):

@@ -108,6 +108,10 @@ void FleetRecords::restore_ledger(scheduler::DeliveryLedger& ledger) {
       for (const nlohmann::json& row : state.at("serials"))
         serials[row.at(0)].add_range({row.at(1), row.at(2)});
       state.at("matches").get_to(match_names_);
+      if (state.contains("first_generation")) {
+        stored_generation_ = state["first_generation"].get<Generation>();
+        ledger.restore_generations(*stored_generation_);
+      }
     }
   } catch (const std::exception& error) {
     spdlog::error("cannot read deliveries/checkpoint: {}; unconfirmed receipts may count twice",
@@ -117,7 +121,10 @@ void FleetRecords::restore_ledger(scheduler::DeliveryLedger& ledger) {
 }
 
 void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventLoop& loop) {
-  if (ledger.get_receipt_count() == stored_receipt_count_) return;
+  const Generation generation = ledger.get_first_generation();
+  if (ledger.get_receipt_count() == stored_receipt_count_ && generation == stored_generation_)
+    return;
+  stored_generation_ = generation;
   stored_receipt_count_ = ledger.get_receipt_count();
   std::map<std::uint32_t, std::string> names{match_names_.begin(), match_names_.end()};
   names[rehearsal_match_tag] = fleet::name_match({}, std::string{rehearsal_match_name});
@@ -125,12 +132,13 @@ void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventL
   for (const scheduler::NodeDelivery& delivery : ledger.take_deliveries())
     totals[names[delivery.match_tag]][{delivery.node_id, delivery.isp_name}] += delivery.byte_count;
   const auto serials = std::make_shared<scheduler::UsedSerials>(ledger.copy_used_serials());
-  const auto format_state = [serials, matches = match_names_] {
+  const auto format_state = [serials, generation, matches = match_names_] {
     nlohmann::json rows = nlohmann::json::array();
     for (const auto& [node_id, set] : *serials) {
       for (const auto& [first, count] : set.get_ranges()) rows.push_back({node_id, first, count});
     }
-    return nlohmann::json{{"serials", std::move(rows)}, {"matches", matches}};
+    return nlohmann::json{
+        {"serials", std::move(rows)}, {"matches", matches}, {"first_generation", generation}};
   };
   const auto handle_sync = [serials, &ledger, &loop] {
     loop.post([serials, &ledger](TimePoint) { ledger.confirm_serials(std::move(*serials)); });

@@ -39,6 +39,7 @@ class FleetRecords {
   Controls matches_;  // Only the fields about matches.
   std::vector<std::pair<std::uint32_t, std::string>> match_names_;  // With tags, oldest first.
   std::uint64_t stored_receipt_count_ = 0;
+  std::optional<Generation> stored_generation_;  // DeliveryLedger::get_first_generation.
   std::optional<fleet::DeliveryCopier> copier_;  // Of a scheduler.
   std::function<void()> collect_deliveries_;     // Runs on the role's thread.
   std::map<std::string, admin::DocumentReader> documents_;

@@ -62,6 +62,12 @@ class DeliveryLedger {
   // An owner with a disk calls this before the first message. Nodes then get only the confirmations
   // of confirm_serials. Without the call, as in the simulator, they get them at once.
   void restore_serials(const UsedSerials& serials);
+  // Store the result whenever it changes, and restore it before the first message. Otherwise a
+  // restart ends the receipt keys of a retired generation at once.
+  [[nodiscard]] Generation get_first_generation() const { return keys_.get_first_generation(); }
+  void restore_generations(Generation first_generation) {
+    keys_.restore_generations(tick_time_, first_generation);
+  }
   // `serials` is a result of copy_used_serials that has been synced.
   void confirm_serials(UsedSerials serials) { stored_serials_ = std::move(serials); }
 

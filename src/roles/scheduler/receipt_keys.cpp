@@ -24,13 +24,17 @@ ReceiptKeys::ReceiptKeys(const KeyRing& keys, std::uint32_t site_id, TimePoint n
   update_generations(now);
 }
 
-void ReceiptKeys::update_generations(TimePoint now) {
-  auto number = static_cast<std::uint8_t>(keys_.get_phase().first_accepted);
-  for (const KeyGeneration& generation : keys_.get_accepted_generations()) {
-    secrets_[number++] = {derive_key(generation.secret, "receipt signing"),
-                          truncate_key(derive_key(generation.secret, "receipt nonce")),
-                          truncate_key(derive_key(generation.secret, "receipt encryption")), now};
+void ReceiptKeys::restore_generations(TimePoint now, Generation first_generation) {
+  for (Generation number = first_generation; number <= keys_.get_newest_generation(); ++number) {
+    const Key256& secret = keys_.get_generations()[number].secret;
+    secrets_[static_cast<std::uint8_t>(number)] = {
+        derive_key(secret, "receipt signing"), truncate_key(derive_key(secret, "receipt nonce")),
+        truncate_key(derive_key(secret, "receipt encryption")), now};
   }
+}
+
+void ReceiptKeys::update_generations(TimePoint now) {
+  restore_generations(now, keys_.get_phase().first_accepted);
   active_generation_ = static_cast<std::uint8_t>(keys_.get_phase().active);
   std::erase_if(secrets_, [&](const auto& entry) {
     return now - entry.second.accept_time > retirement_delay;

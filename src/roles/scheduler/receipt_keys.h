@@ -13,7 +13,8 @@ namespace fogrelay::scheduler {
 // account id (8). Each `wall_time` is the time since the Unix epoch.
 class ReceiptKeys {
  public:
-  // A generation stays valid for this long after its retirement, for the receipts under way.
+  // A retired generation stays valid until the scheduler has run for this long without a restart,
+  // so that fog nodes can submit the receipts that they hold.
   static constexpr Duration retirement_delay = 2min;
 
   // `keys` must outlive *this.
@@ -21,6 +22,11 @@ class ReceiptKeys {
 
   // Call about every second.
   void update_generations(TimePoint now);
+  // The oldest generation that is still valid. Store it for restore_generations.
+  [[nodiscard]] Generation get_first_generation() const { return secrets_.begin()->first; }
+  // Makes the generations from `first_generation` on valid. Those that the key ring has retired
+  // expire after retirement_delay.
+  void restore_generations(TimePoint now, Generation first_generation);
   [[nodiscard]] ReceiptKey issue_key(Duration wall_time, std::uint64_t account_id) const;
   // Returns the account that has signed `receipt` for `node_id` and this site, with a valid key.
   [[nodiscard]] std::optional<std::uint64_t> verify_receipt(Duration wall_time,
@@ -32,7 +38,7 @@ class ReceiptKeys {
     Key256 signing_secret{};
     Key128 nonce_key{};
     Key128 encryption_key{};
-    TimePoint accept_time;  // When the key ring last accepted the generation.
+    TimePoint accept_time;  // When the key ring last accepted it, or when it was restored.
   };
 
   const KeyRing& keys_;

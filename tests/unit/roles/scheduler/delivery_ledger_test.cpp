@@ -1,7 +1,6 @@
 #include "roles/scheduler/delivery_ledger.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "wire/messages.h"
 
@@ -40,6 +39,15 @@ class DeliveryLedgerTest : public testing::Test {
   std::uint64_t take_byte_count() {
     const std::vector<NodeDelivery> deliveries = ledger->take_deliveries();
     return deliveries.empty() ? 0 : deliveries.front().byte_count;
+  }
+  void rotate_keys() {
+    const auto seed = static_cast<std::uint8_t>(2 * keys.get_newest_generation());
+    keys = keys.stage_generation({3, seed}, {4, seed}).activate_generation().retire_generations();
+  }
+  void restart_ledger() {
+    const Generation first_generation = ledger->get_first_generation();
+    ledger.emplace(make_ledger());
+    ledger->restore_generations(first_generation);
   }
   void run_for(Duration duration) {
     for (const Duration end_time = time + duration; time < end_time;)
@@ -120,7 +128,7 @@ TEST_F(DeliveryLedgerTest, AcceptsAKeyOfASchedulerWhoseClockIsAhead) {
 }
 
 TEST_F(DeliveryLedgerTest, RotationEndsTheKeysOfARetiredGeneration) {
-  keys = keys.stage_generation({3}, {4}).activate_generation().retire_generations();
+  rotate_keys();
   run_for(ReceiptKeys::retirement_delay);
   EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
   run_for(1s);
@@ -129,13 +137,36 @@ TEST_F(DeliveryLedgerTest, RotationEndsTheKeysOfARetiredGeneration) {
   EXPECT_EQ(submit_receipt(sign_receipt(3)), 1000);
 }
 
-// See journal/bugs/restart-after-rotation-loses-credit.md.
-TEST_F(DeliveryLedgerTest, OpenBugARestartKeepsTheKeysOfAJustRetiredGeneration) {
-  keys = keys.stage_generation({3}, {4}).activate_generation().retire_generations();
+TEST_F(DeliveryLedgerTest, RestartKeepsTheKeysOfAJustRetiredGeneration) {
+  rotate_keys();
   run_for(1s);
   ASSERT_EQ(submit_receipt(sign_receipt(1)), 1000);
-  ledger.emplace(make_ledger());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000), "submit_receipt");
+  restart_ledger();
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, AcceptsTheKeysOfGenerationsThatWereRetiredDuringAnOutage) {
+  rotate_keys();
+  rotate_keys();
+  time += max_receipt_age - ReceiptKeys::retirement_delay;
+  restart_ledger();
+  run_for(ReceiptKeys::retirement_delay);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
+  run_for(1s);
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 0);
+}
+
+TEST_F(DeliveryLedgerTest, RestartDoesNotRestoreTheKeysOfAnExpiredGeneration) {
+  rotate_keys();
+  run_for(ReceiptKeys::retirement_delay + 1s);
+  restart_ledger();
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 0);
+}
+
+TEST_F(DeliveryLedgerTest, IgnoresAStoredGenerationThatTheKeyRingLacks) {
+  ledger->restore_generations(7);
+  EXPECT_EQ(ledger->get_first_generation(), 0);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
 }
 
 TEST_F(DeliveryLedgerTest, OneReceiptCreditsNoMoreThanAStripeCarries) {
