@@ -1,14 +1,17 @@
 #include "control/control_basis.h"
 
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
-#include "base/map_lookup.h"
+#include <nlohmann/json.hpp>
 
 namespace fogrelay::inline control {
 namespace {
 
 constexpr Duration max_operator_clock_error = 10s;
 constexpr std::uint64_t max_version_lead = 1min / 1us;
+// With these, a stolen credential cannot exhaust the versions or the serials.
+constexpr std::uint64_t max_version_step = 1h / 1us;
+constexpr std::uint64_t max_serial_step = 1024;
 
 template <typename Value>
 Value find_median(std::vector<ControlBasis> reports, Value ControlBasis::*member) {
@@ -44,11 +47,10 @@ std::uint64_t find_highest_version(const ControlState& state) {
 }
 
 ControlBasis get_control_basis(const ControlState& state, const std::string& stream_name) {
-  const std::uint32_t* serial = find_value(state.controls.match_serials, stream_name);
-  const bool has_ended = state.controls.ended_streams.contains(stream_name);
+  const MatchId match = state.controls.matches.get_match(stream_name);
   return {.version = find_highest_version(state),
-          .match_serial = (serial != nullptr ? *serial : 0) | (has_ended ? 1 : 0),
-          .has_match_ended = has_ended};
+          .match_serial = match.serial,
+          .has_match_ended = is_break(match)};
 }
 
 ControlBasis combine_control_bases(const std::vector<ControlBasis>& reports,
@@ -60,14 +62,14 @@ ControlBasis combine_control_bases(const std::vector<ControlBasis>& reports,
                             : operator_time;
   const std::uint64_t version = std::max(find_trusted_maximum(reports, &ControlBasis::version),
                                          static_cast<std::uint64_t>(time.count()));
-  const std::uint64_t trusted_serial = find_trusted_maximum(reports, &ControlBasis::match_serial);
+  const std::uint32_t trusted_serial = find_trusted_maximum(reports, &ControlBasis::match_serial);
   const std::uint32_t serial =
-      find_bounded_maximum(reports, &ControlBasis::match_serial, trusted_serial + 1);
+      find_bounded_maximum(reports, &ControlBasis::match_serial, std::uint64_t{trusted_serial} + 1);
   return {
       .wall_time = time,
       .version = find_bounded_maximum(reports, &ControlBasis::version, version + max_version_lead),
       .match_serial = serial,
-      .has_match_ended = trusted_serial % 2 == 1 || serial % 2 == 1};
+      .has_match_ended = is_break({.serial = trusted_serial}) || is_break({.serial = serial})};
 }
 
 ControlRequest assign_version(ControlRequest request, const ControlBasis& basis) {
@@ -75,12 +77,31 @@ ControlRequest assign_version(ControlRequest request, const ControlBasis& basis)
   // Two requests that follow one version at different times rarely get the same one.
   const auto time = static_cast<std::uint64_t>(request.time.count());
   request.version = time > basis.version ? time : basis.version + 1 + time % 10'000;
-  if (request.action == ControlAction::end_match) request.match_serial = basis.match_serial | 1;
+  const MatchId match{.serial = basis.match_serial};
+  if (request.action == ControlAction::end_match) {
+    request.match_serial = match.get_break().serial;
+    request.is_new_serial = !is_break(match);
+  }
   if (request.action == ControlAction::start_match) {
-    request.match_serial = basis.match_serial + basis.match_serial % 2;
-    request.is_new_match = basis.has_match_ended;
+    request.match_serial = (is_break(match) ? match.get_next_match() : match).serial;
+    request.is_new_serial = basis.has_match_ended;
   }
   return request;
+}
+
+bool is_assigned_key(std::string_view key) {
+  return key == "time_us" || key == "version" || key == "match_serial" || key == "new_match";
+}
+
+std::string find_excessive_step(const ControlState& state, const ControlState& change) {
+  const std::uint64_t version = find_highest_version(change);
+  if (version > max_control_time_us && version - max_version_step > find_highest_version(state))
+    return fmt::format("the version {} is too far ahead", version);
+  for (const auto& [name, match] : change.controls.matches.list_matches()) {
+    if (match.serial > state.controls.matches.get_match(name).serial + max_serial_step)
+      return fmt::format("the match serial {} is too far ahead", match.serial);
+  }
+  return "";
 }
 
 ControlState record_request(const ControlState& state, const ControlRequest& request) {

@@ -24,6 +24,11 @@ struct ControlBasis {
                                                  Duration operator_time);
 // Sets the time, the version and the match serial of `request`.
 [[nodiscard]] ControlRequest assign_version(ControlRequest request, const ControlBasis& basis);
+// True for the JSON keys of the members that assign_version sets.
+[[nodiscard]] bool is_assigned_key(std::string_view key);
+// Describes a version or a serial of `change` that is too far ahead of `state`. Empty: none is.
+[[nodiscard]] std::string find_excessive_step(const ControlState& state,
+                                              const ControlState& change);
 // merge_request, with the version that follows `state` at request.time.
 [[nodiscard]] ControlState record_request(const ControlState& state, const ControlRequest& request);
 

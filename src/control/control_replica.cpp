@@ -4,7 +4,6 @@
 
 #include "base/printable_text.h"
 #include "transport/site_list.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::inline control {
 namespace {
@@ -54,12 +53,6 @@ SharedControls prepare_successor(const SharedControls& previous,
     controls->change_times[name] = now;
   }
   return controls;
-}
-
-void apply_match_serials(const ServerConfig& config, const Controls& controls) {
-  for (const auto& [stream_name, serial] : controls.match_serials) {
-    (*config.match_serials)[derive_stream_id(stream_name)] = serial;
-  }
 }
 
 }  // namespace
@@ -221,6 +214,7 @@ void ControlReplica::adopt_controls(const SharedControls& controls, bool is_requ
 void ControlReplica::apply_controls(const PreparedControls& controls, bool is_request) {
   Controls effective = controls.state.controls;
   effective.are_joins_frozen |= is_catching_up_;  // For viewers whose channel is open already.
+  *config_.server.matches = effective.matches;
   try {
     config_.apply_controls(effective);
   } catch (const std::invalid_argument& error) {
@@ -230,7 +224,6 @@ void ControlReplica::apply_controls(const PreparedControls& controls, bool is_re
     driver_.write_log(ReplicaLogLevel::warning,
                       fmt::format("the site list of the controls is not in use: {}", error.what()));
   }
-  apply_match_serials(config_.server, effective);
 }
 
 void ControlReplica::start_due_write() {

@@ -13,6 +13,10 @@ using enum ControlAction;
 using Versions = std::map<std::string, std::uint64_t>;
 
 constexpr std::string_view site_list_key = "site_list";
+// Stored files and signed checkpoints have the versions of Controls::matches under this name.
+constexpr std::string_view matches_name = "ended_streams";
+// Releases before 0.3.0 stored no serials. Each of their matches reads as 0, and each break as 1.
+constexpr std::uint32_t max_migrated_serial = 1;
 
 // Calls visit(name, member, action that sets it, action that undoes it) for each shared control.
 void visit_controls(const auto& visit) {
@@ -26,7 +30,7 @@ void visit_controls(const auto& visit) {
   visit("expected_viewers", &Controls::expected_viewers, set_expected_viewers,
         reset_expected_viewers);
   visit("rollout_fraction", &Controls::rollout_fraction, set_rollout, reset_rollout);
-  visit("ended_streams", &Controls::ended_streams, end_match, start_match);
+  visit(matches_name, &Controls::matches, end_match, start_match);
   visit("fleet_idle", &Controls::is_fleet_idle, idle_fleet, wake_fleet);
   visit("encoders", &Controls::preferred_encoders, switch_encoder, reset_encoder);
   visit("revoked_viewers", &Controls::revoked_viewer_ids, revoke_accounts, restore_accounts);
@@ -46,6 +50,27 @@ std::string format_key(std::string_view name, const typename Value::value_type& 
     return fmt::format("{}/{}", name, element.first);
   } else {
     return fmt::format("{}/{}", name, element);
+  }
+}
+
+std::string format_match_key(const std::string& stream_name) {
+  return fmt::format("{}/{}", matches_name, stream_name);
+}
+
+// The higher serial wins. Migrated serials, which have no break start, need not have increased, so
+// their versions decide.
+void merge_matches(MatchTable& matches, const MatchTable& other, const auto& is_newer) {
+  for (const auto& [name, start] : other.list_break_starts()) matches.add_break_start(name, start);
+  std::map<std::string, MatchId> streams = matches.list_matches();
+  streams.merge(other.list_matches());
+  for (const auto& [name, match] : streams) {
+    const std::uint32_t other_serial = other.get_match(name).serial;
+    const std::uint32_t serial = std::max(matches.get_match(name).serial, other_serial);
+    if (serial > max_migrated_serial || matches.find_break_start(match.stream_id)) {
+      matches.set_serial(name, serial);
+    } else if (is_newer(format_match_key(name))) {
+      matches.set_serial(name, other_serial);
+    }
   }
 }
 
@@ -89,7 +114,7 @@ bool is_tombstone_pruned(const ControlState& state, const std::string& key, std:
 template <typename Value>
 std::vector<std::string> list_keys(std::string_view name, const ControlRequest& request,
                                    ControlAction set_action) {
-  if (!Collection<Value>) return {std::string{name}};
+  if (!Collection<Value> && !std::same_as<Value, MatchTable>) return {std::string{name}};
   std::vector<std::string> keys = list_elements(request, set_action);
   for (std::string& key : keys) key = fmt::format("{}/{}", name, key);
   return keys;
@@ -118,9 +143,12 @@ ControlState merge_request(const ControlState& state, const ControlRequest& requ
   Controls expected = apply_request(state.controls, request);
   ControlState result = merge_states(state, get_request_state(request));
   result.controls.is_draining = expected.is_draining;
-  const bool is_serial_behind = (request.action == start_match || request.action == end_match) &&
-                                request.match_serial < expected.match_serials[request.stream_name];
-  expected.match_serials = result.controls.match_serials;
+  const bool is_serial_behind =
+      (request.action == start_match || request.action == end_match) &&
+      std::min(request.match_serial,
+               result.controls.matches.get_match(request.stream_name).serial) <
+          expected.matches.get_match(request.stream_name).serial;
+  expected.matches = result.controls.matches;
   expected.match_start_times = result.controls.match_start_times;
   if (expected.site_list != result.controls.site_list) {
     throw std::invalid_argument(
@@ -145,9 +173,15 @@ bool raise_versions(ControlState& state, const ControlState& other) {
   for (const auto& [key, version] : other.versions) {
     if (!is_tombstone_pruned(state, key, version)) raise_value(state.versions[key], version);
   }
-  for (const auto& [name, serial] : other.controls.match_serials) {
-    raise_value(state.controls.match_serials[name], serial);
+  for (const auto& [name, match] : other.controls.matches.list_matches()) {
+    if (match.serial >
+        std::max(state.controls.matches.get_match(name).serial, max_migrated_serial)) {
+      state.controls.matches.set_serial(name, match.serial);
+      has_changed = true;
+    }
   }
+  for (const auto& [name, start] : other.controls.matches.list_break_starts())
+    has_changed |= state.controls.matches.add_break_start(name, start);
   raise_value(state.tombstone_watermark, other.tombstone_watermark);
   return has_changed;
 }
@@ -156,18 +190,23 @@ ControlState get_request_state(const ControlRequest& request) {
   ControlState result{apply_request({}, request)};
   Controls& controls = result.controls;
   controls.is_draining = false;
-  controls.match_serials.clear();
-  if ((request.action == start_match || request.action == end_match) && request.match_serial > 0) {
-    controls.match_serials[validate_stream_name(request.stream_name)] = request.match_serial;
+  if (request.action == start_match || request.action == end_match) {
+    controls.matches.set_serial(validate_stream_name(request.stream_name), request.match_serial);
   }
-  if (request.action == start_match && request.is_new_match) {
+  if (request.action == end_match) controls.matches.end_match(request.stream_name);
+  if (request.action == end_match && request.is_new_serial) {
+    controls.matches.add_break_start(
+        request.stream_name,
+        {controls.matches.get_match(request.stream_name).serial, request.time});
+  }
+  if (request.action == start_match && request.is_new_serial) {
     controls.match_start_times[validate_stream_name(request.stream_name)] = request.time;
   }
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*,
                                      ControlAction set_action, ControlAction undo_action) {
     if (request.action != set_action && request.action != undo_action) return;
     // A repeated start-match must not move the start.
-    if (set_action == start_match && !request.is_new_match) return;
+    if (set_action == start_match && !request.is_new_serial) return;
     for (const std::string& key : list_keys<Value>(name, request, set_action)) {
       result.versions[key] = request.version;
     }
@@ -180,7 +219,10 @@ ControlState get_request_state(const ControlRequest& request) {
 std::set<std::string> list_set_keys(const Controls& controls) {
   std::set<std::string> keys;
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
-    if constexpr (Collection<Value>) {
+    if constexpr (std::same_as<Value, MatchTable>) {
+      for (const std::string& stream_name : (controls.*member).list_ended_streams())
+        keys.insert(format_match_key(stream_name));
+    } else if constexpr (Collection<Value>) {
       for (const auto& element : controls.*member) keys.insert(format_key<Value>(name, element));
     } else if (controls.*member != Value{}) {
       keys.emplace(name);
@@ -235,15 +277,13 @@ ControlState merge_states(ControlState state, const ControlState& other) {
     state.controls.site_list = other.controls.site_list;
     state.site_list_time = other.site_list_time;
   }
-  for (const auto& [name, serial] : other.controls.match_serials) {
-    std::uint32_t& own_serial = state.controls.match_serials[name];
-    own_serial = std::max(own_serial, serial);
-  }
   std::set<std::string_view> known_names;
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
     known_names.insert(name);
     Value& value = state.controls.*member;
-    if constexpr (Collection<Value>) {
+    if constexpr (std::same_as<Value, MatchTable>) {
+      merge_matches(value, other.controls.*member, is_newer);
+    } else if constexpr (Collection<Value>) {
       std::erase_if(
           value, [&](const auto& element) { return is_newer(format_key<Value>(name, element)); });
       for (const auto& element : other.controls.*member) {
@@ -270,7 +310,6 @@ Controls select_role_controls(Controls controls, Role role) {
   visit_controls([&](std::string_view, auto member, ControlAction set_action, auto) {
     if (!is_action_for_role(set_action, role)) controls.*member = {};
   });
-  if (role != Role::edge) controls.match_serials.clear();
   return controls;
 }
 

@@ -1,5 +1,6 @@
 // The controls of a cluster as a state that servers can merge in any order: for each control, the
-// value with the highest version wins. See journal/control-replication.md.
+// value with the highest version wins, and for a match the highest serial. See
+// journal/control-replication.md.
 #pragma once
 
 #include "control/controls.h"
@@ -31,8 +32,9 @@ void add_account_ids(ControlRequest& request, const KeyRing& keys);
 [[nodiscard]] ControlState get_request_state(const ControlRequest& request);
 // Throws like apply_request, and std::invalid_argument if a later control contradicts `request`.
 [[nodiscard]] ControlState merge_request(const ControlState& state, const ControlRequest& request);
-// Raises the versions and the serials of `state` to those of `other`, without their values. Returns
-// true if one has changed. Unlike merge_states, it takes no time in proportion to `state`.
+// Raises the versions, serials and break starts of `state` to those of `other`, without the other
+// values. Returns true if one has changed. Unlike merge_states, it takes no time in proportion to
+// `state`.
 bool raise_versions(ControlState& state, const ControlState& other);
 // The keys that have a value other than the default.
 [[nodiscard]] std::set<std::string> list_set_keys(const Controls& controls);

@@ -190,7 +190,8 @@ Duration read_time(const json& value) {
 std::size_t count_most_ids(const Controls& controls) {
   return std::max({controls.excluded_site_ids.size(), controls.revoked_node_ids.size(),
                    controls.revoked_viewer_ids.size(), controls.revoked_operators.size(),
-                   controls.ended_streams.size(), controls.preferred_encoders.size()});
+                   controls.matches.list_ended_streams().size(),
+                   controls.preferred_encoders.size()});
 }
 
 }  // namespace
@@ -243,6 +244,8 @@ bool is_action_for_role(ControlAction action, Role role) {
   }
   return false;
 }
+
+bool needs_origin_confirmation(ControlAction action) { return action == ControlAction::end_match; }
 
 bool is_valid_operator_name(std::string_view name) {
   return !name.empty() && name.size() <= max_operator_name_size &&
@@ -348,14 +351,12 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
       controls.expected_viewers.reset();
       break;
     case ControlAction::start_match:
-      if (controls.ended_streams.erase(request.stream_name) > 0) {
+      if (controls.matches.has_ended(request.stream_name))
         controls.match_start_times[request.stream_name] = request.time;
-        ++(controls.match_serials[request.stream_name] |= 1);
-      }
+      controls.matches.start_match(request.stream_name);
       break;
     case ControlAction::end_match:
-      controls.ended_streams.insert(validate_stream_name(request.stream_name));
-      controls.match_serials[request.stream_name] |= 1;
+      controls.matches.end_match(validate_stream_name(request.stream_name));
       break;
     case ControlAction::wake_fleet:
     case ControlAction::idle_fleet:
@@ -412,10 +413,15 @@ void to_json(json& json, const Controls& controls) {
   if (controls.overflow_url) json["overflow_url"] = *controls.overflow_url;
   if (controls.rollout_fraction) json["rollout_fraction"] = *controls.rollout_fraction;
   if (controls.expected_viewers) json["expected_viewers"] = *controls.expected_viewers;
-  if (!controls.ended_streams.empty()) json["ended_streams"] = controls.ended_streams;
   if (controls.is_fleet_idle) json["fleet_idle"] = true;
   if (!controls.preferred_encoders.empty()) json["encoders"] = controls.preferred_encoders;
-  if (!controls.match_serials.empty()) json["match_serials"] = controls.match_serials;
+  for (const auto& [name, match] : controls.matches.list_matches()) {
+    json["match_serials"][name] = match.serial;
+  }
+  for (const auto& [name, start] : controls.matches.list_break_starts()) {
+    json["break_starts"][name] = {{"serial", start.serial},
+                                  {"time_us", static_cast<std::uint64_t>(start.wall_time.count())}};
+  }
   for (const auto& [name, time] : controls.match_start_times) {
     json["match_start_times_us"][name] = static_cast<std::uint64_t>(time.count());
   }
@@ -435,17 +441,24 @@ void from_json(const json& json, Controls& controls) {
   for (const auto& rates : json.value("other_declared_rates", nlohmann::json::array())) {
     controls.contracts[read_track_id(rates)] = validate_contract(read_contract(rates));
   }
-  for (const auto& name : json.value("ended_streams", std::set<std::string>{})) {
-    controls.ended_streams.insert(validate_stream_name(name));
-  }
   const nlohmann::json start_times = json.value("match_start_times_us", nlohmann::json::object());
   for (const auto& [name, time] : start_times.items()) {
     controls.match_start_times[validate_stream_name(name)] = read_time(time);
   }
   const nlohmann::json serials = json.value("match_serials", nlohmann::json::object());
   for (const auto& [name, serial] : serials.items()) {
-    controls.match_serials[validate_stream_name(name)] =
-        static_cast<std::uint32_t>(read_unsigned(serial));
+    controls.matches.set_serial(validate_stream_name(name),
+                                static_cast<std::uint32_t>(read_unsigned(serial)));
+  }
+  const nlohmann::json break_starts = json.value("break_starts", nlohmann::json::object());
+  for (const auto& [name, start] : break_starts.items()) {
+    controls.matches.add_break_start(validate_stream_name(name),
+                                     {static_cast<std::uint32_t>(read_unsigned(start.at("serial"))),
+                                      read_time(start.at("time_us"))});
+  }
+  // Earlier files and checkpoints have this list. Before 0.3.0 they have no serials.
+  for (const auto& name : json.value("ended_streams", std::set<std::string>{})) {
+    controls.matches.end_match(validate_stream_name(name));
   }
   controls.is_fleet_idle = json.value("fleet_idle", false);
   for (const auto& [name, encoder] : json.value("encoders", std::map<std::string, std::string>{})) {
@@ -483,7 +496,7 @@ void to_json(json& json, const ControlRequest& request) {
           {"time_us", static_cast<std::uint64_t>(request.time.count())},
           {"version", request.version},
           {"match_serial", request.match_serial},
-          {"new_match", request.is_new_match}};
+          {"new_match", request.is_new_serial}};
   write_site_list(json, request.site_list);
 }
 
@@ -507,7 +520,7 @@ void from_json(const json& json, ControlRequest& request) {
   if (json.contains("time_us")) request.time = read_time(json.at("time_us"));
   request.version = read_unsigned(json.value("version", nlohmann::json(0U)));
   request.match_serial = json.value("match_serial", 0U);
-  request.is_new_match = json.value("new_match", false);
+  request.is_new_serial = json.value("new_match", false);
 }
 
 }  // namespace fogrelay::inline control

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "control/server_name.h"
 #include "policy/capacity.h"
+#include "wire/match.h"
 
 namespace fogrelay::inline control {
 
@@ -31,16 +32,14 @@ struct Controls {
   Bytes site_list;                          // From sign_site_list. Empty: the configured sites.
   std::optional<std::string> overflow_url;  // Empty: none.
   std::optional<std::uint32_t> expected_viewers;
-  std::set<std::string> ended_streams;
+  // A repeated control gives the same serial, also on a server that missed the first one.
+  MatchTable matches;
   bool is_fleet_idle = false;
   std::map<std::string, std::string> preferred_encoders;  // By stream: "IP" or "IP:PORT".
   std::set<std::uint64_t> revoked_viewer_ids;
   std::set<std::string> revoked_operators;
   // By stream: the wall time at which start-match last followed end-match.
   std::map<std::string, Duration> match_start_times;
-  // By stream: MatchId::serial. It is odd after end-match and even after start-match, so a repeated
-  // control gives the same value, also on a server that missed the first one.
-  std::map<std::string, std::uint32_t> match_serials;
   std::optional<double> rollout_fraction;  // Of the accounts. Unset: all.
   bool operator==(const Controls&) const = default;
 };
@@ -93,7 +92,7 @@ struct ControlRequest {
   Duration time{};                 // A wall time. assign_version sets it and the rest.
   std::uint64_t version = 0;
   std::uint32_t match_serial = 0;  // After start_match or end_match.
-  bool is_new_match = false;       // A start_match that repeats none, so `time` is the start.
+  bool is_new_serial = false;      // It repeats no request, so `time` is when the serial changed.
   bool operator==(const ControlRequest&) const = default;
 };
 
@@ -101,6 +100,9 @@ struct ControlRequest {
 std::string validate_stream_name(const std::string& name);
 [[nodiscard]] std::string_view get_action_name(ControlAction action);
 [[nodiscard]] bool is_action_for_role(ControlAction action, Role role);
+// True if the action changes the content key. The origins then get it from the operator too, since
+// no edge may be able to pass it on.
+[[nodiscard]] bool needs_origin_confirmation(ControlAction action);
 
 [[nodiscard]] bool is_valid_operator_name(std::string_view name);
 // Returns `name`, or throws std::invalid_argument.

@@ -9,10 +9,6 @@
 namespace fogrelay::inline control {
 namespace {
 
-// With these, a stolen credential cannot exhaust the versions or the serials.
-constexpr std::uint64_t max_version_step = 1h / 1us;
-constexpr std::uint64_t max_serial_step = 1024;
-
 Key256 hash_control(const SignedControl& control) {
   return derive_key({}, control.checkpoint_generation ? "control checkpoint" : "control request",
                     {to_byte_view(control.text)});
@@ -56,16 +52,7 @@ std::string find_refusal(const ControlEntry& entry, const ControlState& state,
       (revocation == state.versions.end() || entry.version > revocation->second)) {
     return fmt::format("the operator {} is revoked", *name);
   }
-  if (entry.version > max_control_time_us &&
-      entry.version - max_version_step > find_highest_version(state)) {
-    return fmt::format("the version {} is too far ahead", entry.version);
-  }
-  for (const auto& [stream_name, serial] : entry.state.controls.match_serials) {
-    if (serial > get_control_basis(state, stream_name).match_serial + max_serial_step) {
-      return fmt::format("the match serial {} is too far ahead", serial);
-    }
-  }
-  return "";
+  return find_excessive_step(state, entry.state);
 }
 
 // Checkpoints come first, and then the newest requests. Equal sets have equal orders.

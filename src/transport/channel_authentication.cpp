@@ -116,6 +116,30 @@ Authentication authenticate_peer(const ServerConfig& config, TimePoint now, Peer
   return Denial{DenialCause::malformed};
 }
 
+void renew_principal(Principal& principal, Principal renewed) {
+  if (principal.match) {
+    renewed.match = principal.match;
+    renewed.claim_generation = principal.claim_generation;
+    // A token for other streams does not extend the lease.
+    if (!renewed.stream_access.allows_stream(principal.match->stream_id))
+      renewed.access_expiry = principal.access_expiry;
+  }
+  principal = std::move(renewed);
+}
+
+void LeaseRefusals::add_viewer(const Principal& viewer, TimePoint end_time) {
+  if (viewer.match) refusals_[viewer.id] = {*viewer.match, end_time};
+}
+
+bool LeaseRefusals::is_refused(const Principal& principal) const {
+  const auto refusal = refusals_.find(principal.id);
+  return refusal != refusals_.end() && principal.match == refusal->second.match;
+}
+
+void LeaseRefusals::remove_expired(TimePoint now) {
+  std::erase_if(refusals_, [now](const auto& entry) { return entry.second.end_time < now; });
+}
+
 bool is_admitted_to_current_match(const ServerConfig& config, TimePoint now,
                                   std::uint64_t viewer_id, ByteView lease) {
   const std::optional<Lease> content = config.keys->open_lease(lease);

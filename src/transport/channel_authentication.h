@@ -1,6 +1,7 @@
 // Decides who the holder of a credential is.
 #pragma once
 
+#include <unordered_map>
 #include <variant>
 
 #include "wire/channel_credential.h"
@@ -48,6 +49,26 @@ using Authentication = std::variant<Principal, Denial>;
 
 [[nodiscard]] Authentication authenticate_peer(const ServerConfig& config, TimePoint now,
                                                PeerRole role, const Credential& credential);
+
+// Replaces `principal` with that of its renewed credential. A viewer stays in its match.
+void renew_principal(Principal& principal, Principal renewed);
+
+// The leases that temporarily open no channel, so that their holders present a token.
+class LeaseRefusals {
+ public:
+  // Refuses the leases of `viewer` for its present match.
+  void add_viewer(const Principal& viewer, TimePoint end_time);
+  [[nodiscard]] bool is_refused(const Principal& principal) const;
+  void remove_expired(TimePoint now);
+
+ private:
+  struct Refusal {
+    MatchId match;
+    TimePoint end_time;
+  };
+
+  std::unordered_map<std::uint64_t, Refusal> refusals_;  // By viewer id.
+};
 
 // Decides whether `viewer` may now watch the current match of a stream, and sets viewer.match if
 // it joins that match with `lease` or with its token. `lease` may be empty. A `stream_id` of zero

@@ -133,7 +133,7 @@ void ChannelServer::close_with_denial(TimePoint now, PeerIndex peer, const Denia
 
 void ChannelServer::request_token(TimePoint now, PeerIndex peer) {
   const Peer& viewer = channels_[peer].peer;
-  if (viewer.match) lease_refusals_[viewer.id] = {*viewer.match, now + cookie_lifetime};
+  lease_refusals_.add_viewer(viewer, now + cookie_lifetime);
   send_stateless_reject(viewer.address, channels_[peer].id, {});
   close_channel(now, peer);
 }
@@ -170,7 +170,7 @@ void ChannelServer::close_idle_channels(TimePoint now) {
        retired_id_expiries_.pop_front()) {
     retired_ids_.erase(retired_id_expiries_.front().second);
   }
-  std::erase_if(lease_refusals_, [now](const auto& entry) { return entry.second.end_time < now; });
+  lease_refusals_.remove_expired(now);
   std::erase_if(pending_exchanges_, [now](const auto& entry) {
     return now - entry.second->cookie_time > cookie_lifetime;
   });
@@ -414,10 +414,7 @@ Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal == nullptr) return authentication;
   if (is_revoked(role, principal->id)) return Denial{DenialCause::revoked_account, principal->id};
-  if (const auto refusal = lease_refusals_.find(principal->id);
-      refusal != lease_refusals_.end() && principal->match == refusal->second.match) {
-    return Denial{DenialCause::invalid_lease};
-  }
+  if (lease_refusals_.is_refused(*principal)) return Denial{DenialCause::invalid_lease};
   return authentication;
 }
 
@@ -457,17 +454,7 @@ void ChannelServer::renew_access(TimePoint now, Channel& channel, const Credenti
       authenticate_peer(config_, now, channel.peer.role, credential);
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal != nullptr && principal->id == channel.peer.id) {
-    const std::optional<MatchId> match = channel.peer.match;
-    const std::optional<Generation> claim_generation = channel.peer.claim_generation;
-    const TimePoint access_expiry = channel.peer.access_expiry;
-    static_cast<Principal&>(channel.peer) = *principal;
-    if (match) {
-      channel.peer.match = match;
-      channel.peer.claim_generation = claim_generation;
-    }
-    // A token for other streams does not extend the lease.
-    if (match && !principal->stream_access.allows_stream(match->stream_id))
-      channel.peer.access_expiry = access_expiry;
+    renew_principal(channel.peer, *principal);
   } else {
     ++refused_renewal_count_;
   }

@@ -216,12 +216,7 @@ class ChannelServer {
   std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
   std::vector<TokenBucket> account_failure_limits_;  // Indexed by the viewer id.
   std::set<std::uint64_t> revoked_viewer_ids_;
-  // By viewer id: the viewer's leases for `match` open no channel.
-  struct LeaseRefusal {
-    MatchId match;
-    TimePoint end_time;
-  };
-  std::unordered_map<std::uint64_t, LeaseRefusal> lease_refusals_;
+  LeaseRefusals lease_refusals_;
   DenialCounters denials_;
   std::uint64_t refused_renewal_count_ = 0;
   std::uint64_t migration_count_ = 0;

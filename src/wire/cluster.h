@@ -86,15 +86,12 @@ struct Denial {
   std::optional<std::uint64_t> viewer_id;  // Set if the client has proved its account.
 };
 
-// MatchId::serial by MatchId::stream_id. An absent stream has the serial 0.
-using MatchSerials = std::map<std::uint64_t, std::uint32_t>;
-
 struct ServerConfig : NodeConfig {
   // Shared by origins, edges and schedulers. Between two calls of the role, the driver may assign a
   // successor to the ring.
   std::shared_ptr<const KeyRing> keys = make_key_ring({});
-  // Between two calls of the role, the driver may raise the serials.
-  std::shared_ptr<MatchSerials> match_serials = std::make_shared<MatchSerials>();
+  // Between two calls of the role, the driver may assign the table of its controls.
+  std::shared_ptr<MatchTable> matches = std::make_shared<MatchTable>();
   // The driver's present difference between the wall clock and the node's clock. It changes when
   // the wall clock is stepped, so do not store the result.
   std::function<Duration()> get_wall_clock_offset = [] { return Duration{}; };
@@ -113,8 +110,7 @@ struct ServerConfig : NodeConfig {
     return time.time_since_epoch() + get_wall_clock_offset();
   }
   [[nodiscard]] MatchId get_current_match(std::uint64_t stream_id) const {
-    const auto entry = match_serials->find(stream_id);
-    return {stream_id, entry == match_serials->end() ? 0 : entry->second};
+    return matches->get_match(stream_id);
   }
 };
 

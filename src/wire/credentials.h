@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "wire/match.h"
 #include "wire/track.h"
 
 namespace fogrelay::inline wire {
@@ -47,18 +48,6 @@ using Signature = std::array<std::uint8_t, 64>;
 // The id under which servers know the viewer whose token has `subject`.
 [[nodiscard]] std::uint64_t derive_viewer_id(const Key256& cluster_secret,
                                              std::string_view subject);
-
-// One match of one stream.
-struct MatchId {
-  std::uint64_t stream_id = 0;  // From derive_stream_id. Zero: the first match of any stream.
-  std::uint32_t serial = 0;     // Increases when a match of the stream ends, and when one starts.
-
-  bool operator==(const MatchId&) const = default;
-  // True if the right to watch *this includes `match`. The server that names `match` may lag.
-  [[nodiscard]] bool covers_match(const MatchId& match) const {
-    return (stream_id == 0 || stream_id == match.stream_id) && serial >= match.serial;
-  }
-};
 
 // What an edge gives an admitted or queued viewer. Every edge and scheduler honours it. The times
 // are since the Unix epoch.

@@ -17,9 +17,6 @@ namespace fogrelay::inline wire {
 // An IndexUpdate with one such record fits into max_message_size.
 inline constexpr std::size_t max_signed_record_size = 1100;
 
-// True for the time between `end-match` and `start-match`.
-[[nodiscard]] inline bool is_break(const MatchId& match) { return match.serial % 2 == 1; }
-
 struct IndexRecord {
   TrackId track_id;
   ChainKind kind{};

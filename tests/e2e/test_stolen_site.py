@@ -64,7 +64,7 @@ def test_site_neither_forges_nor_replays_nor_suppresses_a_control(cluster, site)
     origin, edge = cluster.get_members("origin")[0], cluster.get_members("edge")[0]
     operator.send_control("end-match", check=False)
     entries = site.run_server()["snapshot"]
-    assert '"ended_streams":["main"]' in entries[0]["text"]
+    assert '"match_serials":{"main":1}' in entries[0]["text"]
     operator.send_control("start-match", check=False)
     state = json.loads(entries[0]["text"])
     state["versions"] = {"ended_streams/main": 1 << 57, "joins_frozen": 1 << 57}

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster, wait_for_playback
 from namespaces import Namespace, can_create_namespaces
-from operator_commands import find_free_port
+from operator_commands import Operator, find_free_port
 from processes import REPOSITORY, is_running, run_command, run_fogrelay, stop_process, wait_until
 
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 2]
@@ -65,6 +65,16 @@ def test_children_end_when_up_is_killed_and_the_next_run_keeps_the_keys(start_cl
     (cluster.directory / "cluster.json").unlink()
     cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path, directory=cluster.directory)
     wait_for_playback([cluster.start_player(token=token)], 1)
+
+
+def test_next_run_starts_a_match_that_had_ended(start_cluster, stream_path):
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path)
+    Operator(cluster).send_control("end-match")
+    stop_process(cluster.process)
+
+    (cluster.directory / "cluster.json").unlink(missing_ok=True)
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path, directory=cluster.directory)
+    wait_for_playback([cluster.start_player()], 1)
 
 
 def test_srt_input_needs_the_passphrase(start_cluster, pool, stream_path, tmp_path):

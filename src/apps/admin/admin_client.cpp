@@ -201,7 +201,7 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
   bool is_confirmed = false;
   std::vector<ServerReply> origin_replies;
   const auto notify_secondaries = [&](const HttpResult& result) {
-    if (request.action != ControlAction::end_match || result.status_code != 200 ||
+    if (!needs_origin_confirmation(request.action) || result.status_code != 200 ||
         std::exchange(is_confirmed, true))
       return;
     for (const AdminEndpoint& origin : origins) {

@@ -25,8 +25,8 @@ struct ServerReply {
 [[nodiscard]] std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
                                                       Duration timeout);
 // A reply with a status confirms that the server has applied and stored `request`. Its version
-// comes from `endpoints` and `origins`. After the first confirmation of end-match, `origins` get it
-// too, and their replies follow those of `endpoints`.
+// comes from `endpoints` and `origins`. If needs_origin_confirmation holds, `origins` get it
+// after the first confirmation, and their replies follow those of `endpoints`.
 [[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                                     const OperatorCredential& credential,
                                                     const ControlRequest& request, Duration timeout,

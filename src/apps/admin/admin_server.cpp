@@ -11,6 +11,7 @@
 #include "apps/admin/replica_host.h"
 #include "base/map_lookup.h"
 #include "base/printable_text.h"
+#include "control/control_basis.h"
 #include "control/json_parser.h"
 #include "drivers/http/http_server.h"
 #include "transport/site_list.h"
@@ -45,8 +46,7 @@ AuditEntry describe_request(std::string_view body) {
     entry.request_id = make_printable(request.value("request_id", ""));
     const nlohmann::json defaults = ControlRequest{};
     for (const auto& [key, value] : request.items()) {
-      if (key == "action" || key == "request_id" || key == "time_us" || key == "version" ||
-          key == "match_serial" || key == "new_match" || key == "page" ||
+      if (key == "action" || key == "request_id" || key == "page" || is_assigned_key(key) ||
           value == defaults.value(key, nlohmann::json{})) {
         continue;
       }
@@ -275,9 +275,8 @@ class HttpAdminServer final : public AdminServer {
       const ControlRequest request = parse_json(control.text);
       validate_request(request);
       const std::string_view action_name = get_action_name(request.action);
-      // An origin changes the content key at end-match, even if no edge can pass the control on.
       const bool is_key_change =
-          request.action == ControlAction::end_match && name_.role == Role::origin;
+          needs_origin_confirmation(request.action) && name_.role == Role::origin;
       if (!is_action_for_role(request.action, name_.role) && !is_key_change) {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));

@@ -24,7 +24,8 @@ std::vector<std::string> describe_controls(const ServerStatus& status) {
   const RevocationSummary revocations = status.summarize_revocations();
   std::vector<std::string> notes;
   if (controls.are_joins_frozen) notes.emplace_back("joins frozen");
-  for (const std::string& name : controls.ended_streams) notes.push_back("match ended on " + name);
+  for (const std::string& name : controls.matches.list_ended_streams())
+    notes.push_back("match ended on " + name);
   if (controls.is_fleet_idle) notes.emplace_back("fleet idle");
   for (const auto& [name, address] : controls.preferred_encoders) {
     notes.push_back(fmt::format("encoder {} preferred for {}", address, name));

@@ -24,10 +24,12 @@ nlohmann::json read_json(const std::filesystem::path& path) {
   }
 }
 
-ControlState parse_state(nlohmann::json json) {
+nlohmann::json merge_roles(nlohmann::json json) {
   json.update(json.value("other_roles", nlohmann::json::object()));
-  return json.get<ControlState>();
+  return json;
 }
+
+ControlState parse_state(const nlohmann::json& json) { return merge_roles(json); }
 
 std::uint64_t get_version(const std::map<std::string, std::uint64_t>& versions,
                           const std::string& key) {
@@ -83,12 +85,20 @@ void restore_matches(ControlState& state, ControlState matches,
       matches = record_request(matches, request);
     }
   }
+  const ControlState released = state;
   state = merge_states(std::move(state), matches);
-  state.controls.match_serials = previous.controls.match_serials;
-  for (auto& [name, serial] : state.controls.match_serials) {
-    const std::string key = "match_start_times/" + name;
-    if (get_version(state.versions, key) > get_version(previous.versions, key)) ++(serial |= 1);
-    if (state.controls.ended_streams.contains(name)) serial |= 1;
+  for (const auto& [name, merged_match] :
+       std::exchange(state.controls.matches, {}).list_matches()) {
+    const auto is_newer = [&name = name](const ControlState& first, const ControlState& second,
+                                         const std::string& prefix) {
+      return get_version(first.versions, prefix + name) >
+             get_version(second.versions, prefix + name);
+    };
+    MatchId match = previous.controls.matches.get_match(name);
+    if (is_newer(state, previous, "match_start_times/")) match = match.get_next_match();
+    const ControlState& latest = is_newer(matches, released, "ended_streams/") ? matches : released;
+    if (latest.controls.matches.has_ended(name)) match = match.get_break();
+    state.controls.matches.set_serial(name, match.serial);
   }
 }
 
@@ -107,7 +117,7 @@ ControlState migrate_controls(const nlohmann::json& json,
     history = read_history(state_directory, keys);
     restore_versions(state, history);
   }
-  if (state.controls.match_serials.empty() && exists(state_directory / matches_file_name)) {
+  if (!merge_roles(json).contains("match_serials") && exists(state_directory / matches_file_name)) {
     const nlohmann::json matches = read_json(state_directory / matches_file_name);
     const Duration write_time{matches.value("write_time_us", Duration::rep{0})};
     std::erase_if(history, [&](const auto& request) { return request.time <= write_time; });

@@ -32,8 +32,9 @@ void check_controls(const std::vector<ServerReply>& replies, const ClusterSummar
   if (has_control(replies,
                   [](const Controls& controls) { return !controls.excluded_site_ids.empty(); }))
     checks.push_back({failed, "Sites are excluded. Run `fogrelay control include-sites`."});
-  if (has_control(replies,
-                  [](const Controls& controls) { return !controls.ended_streams.empty(); }))
+  if (has_control(replies, [](const Controls& controls) {
+        return !controls.matches.list_ended_streams().empty();
+      }))
     checks.push_back(
         {note, "A match has ended. Viewers join after `fogrelay control start-match`."});
   for (const std::string& text : summary.control_notes)

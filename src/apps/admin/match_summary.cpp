@@ -36,7 +36,7 @@ MatchSummary summarize_matches(const std::vector<ServerReply>& replies) {
     summary.edge_count += status.name.role == Role::edge ? 1 : 0;
     summary.scheduler_count += status.name.role == Role::scheduler ? 1 : 0;
     summary.idle_scheduler_count += status.controls.is_fleet_idle ? 1 : 0;
-    for (const std::string& name : status.controls.ended_streams)
+    for (const std::string& name : status.controls.matches.list_ended_streams())
       ++summary.matches[name].ended_edge_count;
     for (const auto& [state, count] : status.box_counts) summary.box_counts[state] += count;
     summary.fallback_box_count += status.fallback_box_count;

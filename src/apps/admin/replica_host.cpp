@@ -35,7 +35,7 @@ void ReplicaHost::extend_status(TimePoint now, ServerStatus& status) const {
   for (TrackStatus& track : status.tracks) {
     MetricCollector{track.metrics}.add_count(
         "origin_track_match_ended", "1 while the match on the track's stream has ended.",
-        controls.state.controls.ended_streams.count(track.stream_name));
+        controls.state.controls.matches.has_ended(track.stream_name));
   }
 }
 

@@ -160,7 +160,7 @@ int send_request(const admin::OperatorConfig& config, const ControlRequest& requ
   const bool lacks_sites =
       endpoints.back().name.role != Role::origin && print_unlisted_sites(config, replies) > 0;
   const bool lacks_origin =
-      action == ControlAction::end_match && !check_origin_confirmation(origin_replies);
+      needs_origin_confirmation(action) && !check_origin_confirmation(origin_replies);
   return failure_count == 0 && !lacks_sites && !lacks_origin ? 0 : 1;
 }
 

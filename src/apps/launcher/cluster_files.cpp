@@ -51,7 +51,8 @@ void remove_obsolete_controls(const std::filesystem::path& state_directory) {
   Controls& controls = state.controls;
   controls.is_draining = controls.is_fleet_idle = false;
   controls.site_list.clear();
-  controls.ended_streams.clear();
+  for (const std::string& name : controls.matches.list_ended_streams())
+    controls.matches.start_match(name);
   if (state != stored_state) admin::write_control_file(state_directory, state);
 }
 

@@ -61,8 +61,8 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
 
   void confirm_controls(TimePoint confirmation_time) override {
     control_time_ = confirmation_time;
-    if (std::exchange(serials_, *config_.match_serials) != *config_.match_serials)
-      server_.set_matches(serials_);
+    if (std::exchange(matches_, *config_.matches) != *config_.matches)
+      server_.set_matches(matches_);
   }
 
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
@@ -207,7 +207,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   TimePoint tick_time_;
   TimePoint healthy_time_;
   TimePoint leader_time_ = infinite_past;   // Of its latest status.
-  MatchSerials serials_;                    // As last given to server_.
+  MatchTable matches_;                      // As last given to server_.
   TimePoint control_time_ = infinite_past;  // When an origin last confirmed them.
   bool is_token_refused_ = false;  // By the leader, which then withholds the log and its clock.
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();

@@ -11,7 +11,6 @@
 #include "roles/scheduler/fog_node_registry.h"
 #include "roles/scheduler/pool_exchange.h"
 #include "wire/rehearsal.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::server {
 namespace {
@@ -89,10 +88,9 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
     apply_others(controls);
     collect_deliveries_();
     matches_ = {.match_start_times = controls.match_start_times};
-    for (const auto& [stream_name, serial] : controls.match_serials) {
-      // An odd serial is that of the break after the match.
-      for (const std::uint32_t lease_serial : {serial & ~1U, serial | 1U}) {
-        const std::uint32_t tag = compute_match_tag({derive_stream_id(stream_name), lease_serial});
+    for (const auto& [stream_name, match] : controls.matches.list_matches()) {
+      for (const std::uint32_t tag :
+           {compute_match_tag(match.get_match()), compute_match_tag(match.get_break())}) {
         std::erase_if(match_names_, [&](const auto& entry) { return entry.first == tag; });
         if (match_names_.size() >= max_match_name_count) match_names_.erase(match_names_.begin());
         match_names_.emplace_back(tag, fleet::name_match(controls, stream_name));

@@ -201,9 +201,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.overflow_url = std::move(url).value_or(context_.settings.overflow_url);
   }
   void set_rollout(double fraction) override { context_.rollout.set_fraction(now_, fraction); }
-  void set_ended_streams(std::set<std::string> stream_names) override {
-    players_.set_ended_streams(now_, stream_names);
-  }
+  void handle_match_change() override { players_.handle_match_change(now_); }
   [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
     std::map<std::string, std::uint64_t> byte_counts;
     for (const auto& [track_id, total] : context_.queue.get_counters().player_byte_counts) {

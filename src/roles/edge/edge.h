@@ -73,8 +73,8 @@ class Edge : public Node, public InputDecoder {
   virtual void set_overflow_url(std::optional<std::string> url) = 0;
   // Only this share of the accounts is admitted. The players of the others are asked to leave.
   virtual void set_rollout(double fraction) = 0;
-  // Players of these streams are told that the match has ended, and are no longer served.
-  virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
+  // Call after each assignment of ServerConfig::matches.
+  virtual void handle_match_change() = 0;
   // The stripe data sent to players since the last call, by stream name or rehearsal_match_name.
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> take_player_byte_counts() = 0;
   // A draining edge keeps serving, and asks its fog nodes and players to move.

@@ -52,7 +52,7 @@ TEST(ControlStateTest, ServersThatEachMissMostRequestsMergeToTheStateOfOneThatMi
               merge_states(servers[2], reload_state(merge_states(servers[1], servers[0]))));
     // A server records a start only if it has seen the end.
     forward.controls.match_start_times = expected.controls.match_start_times;
-    forward.controls.match_serials = expected.controls.match_serials;
+    forward.controls.matches = expected.controls.matches;
     EXPECT_EQ(forward.controls, expected.controls) << "seed " << seed;
   }
 }

@@ -63,7 +63,9 @@ TEST_F(SignedControlsTest, SitesPassOnAllControlsWithoutAnOriginAndACheckpointRe
 
 TEST_F(SignedControlsTest, ReplayedRequestHasNoEffectWithItsOwnVersionOrAnother) {
   const SignedState ended = execute_request({}, {end_match});
-  const SignedState started = execute_request(ended, {start_match});
+  SignedState started = ended;  // It keeps the request that started the latest break.
+  for (const ControlAction action : {start_match, end_match, start_match})
+    started = execute_request(started, {action});
   EXPECT_EQ(merge_entries(started, ended.entries).result.state, started.state);
   ControlEntry altered = *ended.entries.at(0);
   nlohmann::json request = nlohmann::json::parse(altered.signed_control.text);
@@ -80,7 +82,7 @@ TEST_F(SignedControlsTest, OnlyControlsFromBeforeTheirOperatorsRevocationSpread)
   const SnapshotMerge merge =
       merge_entries(revoked, execute_request(earlier, {end_match}, alice).entries);
   EXPECT_TRUE(merge.result.state.controls.are_joins_frozen);
-  EXPECT_TRUE(merge.result.state.controls.ended_streams.empty());
+  EXPECT_FALSE(merge.result.state.controls.matches.has_ended("main"));
   EXPECT_EQ(merge.refusal, "the operator alice is revoked");
 }
 
@@ -149,7 +151,7 @@ TEST(ControlBasisTest, OneSiteChoosesNeitherTheTimeNorTheVersionNorTheSerial) {
         assign_version({start_match}, combine_control_bases({false_report, honest, origin}, 9h));
     EXPECT_EQ(request.version, 1000s / 1us);
     EXPECT_EQ(request.match_serial, 4);
-    EXPECT_TRUE(request.is_new_match);
+    EXPECT_TRUE(request.is_new_serial);
   }
 }
 

@@ -409,10 +409,10 @@ TEST_F(ChannelTest, EachMatchNeedsAValidToken) {
   restart_server();
   client->discard_channel();
   exchange_message("second");
-  (*config.match_serials)[derive_stream_id("other")] = 2;
+  config.matches->set_serial("other", 2);
   EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
 
-  (*config.match_serials)[stream_id] = 2;
+  config.matches->set_serial("next", 2);
   EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::needs_token);
   server->request_token(now, 0);
   for (int attempt = 0; attempt < 3; ++attempt) exchange_message("refused");
@@ -468,7 +468,7 @@ TEST_F(ChannelTest, TokenOfEarlierLoginKeysJoinsNoMatchAndEndsNone) {
   EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
   config.get_login_key_version = [] { return 1; };
   EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
-  (*config.match_serials)[stream_id] = 2;
+  config.matches->set_serial("next", 2);
   EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::needs_token);
 
   identity->replace_token(valid_token = "signed with the new key");

@@ -51,7 +51,7 @@ TEST_F(LeaseIssuerTest, LeaseFromAClockFarAheadGivesNoLastingAccess) {
 TEST_F(LeaseIssuerTest, LeaseOpensChannelsOnlyForItsMatch) {
   const std::uint64_t stream_id = derive_stream_id("final");
   for (const std::uint32_t serial : {0, 2, 500'000}) {
-    (*config.match_serials)[stream_id] = serial;
+    config.matches->set_serial("final", serial);
     ASSERT_EQ(authorize_viewer(config, now, viewer, stream_id), MatchAccess::granted);
     const Bytes lease = issuer.refresh_lease(config, now, viewer, false, TrackId{3});
     EXPECT_EQ(lease.size(), 110);
@@ -61,7 +61,7 @@ TEST_F(LeaseIssuerTest, LeaseOpensChannelsOnlyForItsMatch) {
     EXPECT_EQ(authorize_viewer(config, now, holder, stream_id), MatchAccess::granted);
     EXPECT_EQ(authorize_viewer(config, now, holder, derive_stream_id("derby")),
               MatchAccess::needs_token);
-    ++(*config.match_serials)[stream_id];
+    config.matches->set_serial("final", serial + 1);
     EXPECT_EQ(authorize_viewer(config, now, holder, stream_id, lease), MatchAccess::needs_token);
   }
 }
@@ -74,7 +74,7 @@ TEST_F(LeaseIssuerTest, RotationRenewsOnlyALeaseOfARunningMatch) {
                               MatchId{0, 0}, MatchId{later_stream_id, 0}}) {
     SCOPED_TRACE(testing::Message() << claim.stream_id << " " << claim.serial);
     const bool is_running = claim == MatchId{stream_id, 2};
-    *config.match_serials = {{stream_id, 2}};
+    config.matches->set_serial("final", 2);
     config.keys = std::make_shared<KeyRing>(activated);
     const Bytes lease = issue_lease(
         {}, {.viewer_id = 7, .access_expiry = config.get_wall_time(now) + 1h, .match = claim});
@@ -89,7 +89,7 @@ TEST_F(LeaseIssuerTest, RotationRenewsOnlyALeaseOfARunningMatch) {
     config.keys = std::make_shared<KeyRing>(activated.retire_generations());
     EXPECT_EQ(can_open_channel(renewed_lease), is_running);
     EXPECT_EQ(authorize_viewer(config, now, holder, stream_id) == MatchAccess::granted, is_running);
-    *config.match_serials = {{stream_id, 4}};
+    config.matches->set_serial("final", 4);
     for (const std::uint64_t id : {stream_id, later_stream_id}) {
       EXPECT_EQ(authorize_viewer(config, now, holder, id, renewed_lease), MatchAccess::needs_token);
     }

@@ -34,8 +34,7 @@ TrackTimeline read_timeline(const StreamIndex& index, TrackId track_id) {
   const IndexRecord* span = spans.find_newest_record();
   if (span != nullptr && is_break(span->match) && !spans.find_missing_id().is_set()) {
     timeline.match = span->match;
-    timeline.last_sequence =
-        index.find_last_chunk(track_id, {span->match.stream_id, span->match.serial - 1});
+    timeline.last_sequence = index.find_last_chunk(track_id, span->match.get_match());
   }
   const RecordMap& periods = index.get_chain(track_id, ChainKind::period).get_records();
   for (const auto& [id, record] : periods | std::views::drop(std::max<std::ptrdiff_t>(

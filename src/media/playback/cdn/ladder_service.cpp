@@ -49,7 +49,7 @@ LadderService::Track* LadderService::select_track(TimePoint now, TrackId track_i
     track->service.reject_blocked_requests(get_unavailable_response());
     tracks_.erase(directory);
   }
-  if (is_break(match) || match.serial / 2 < match_.serial / 2) return nullptr;
+  if (is_break(match) || match.get_index() < match_.get_index()) return nullptr;
   const auto format_reports = [this, directory](const RenditionName& name) {
     return format_rendition_reports(directory + name);
   };
@@ -91,7 +91,7 @@ void LadderService::set_match(TimePoint now, const MatchId& match) {
   end_time_ = now;
   // The serial decreases only if all servers have lost their controls.
   const auto is_obsolete = [&](const auto& entry) {
-    return entry.second.match.serial / 2 < match.serial / 2 || match.serial < previous.serial;
+    return entry.second.match.get_index() < match.get_index() || match.serial < previous.serial;
   };
   for (auto& entry : tracks_) {
     if (is_obsolete(entry))

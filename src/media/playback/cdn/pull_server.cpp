@@ -8,7 +8,6 @@
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
 #include "wire/overflow_url.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -90,9 +89,9 @@ void PullServer::set_revoked_viewers(std::set<std::uint64_t> viewer_ids) {
   server_.post([this, viewer_ids = std::move(viewer_ids)] { revoked_viewer_ids_ = viewer_ids; });
 }
 
-void PullServer::set_matches(MatchSerials serials) {
-  server_.post([this, serials = std::move(serials)] {
-    serials_ = serials;
+void PullServer::set_matches(MatchTable matches) {
+  server_.post([this, matches = std::move(matches)] {
+    matches_ = matches;
     apply_matches();
   });
 }
@@ -170,7 +169,7 @@ void PullServer::authorize_request(TimePoint arrival_time, const http::HttpReque
     if (revoked_viewer_ids_.contains(signed_path->viewer_id)) {
       return responder->send({.status = 403, .body = "the account is revoked\n"});
     }
-    const std::uint32_t serial = get_match(signed_path->stream_name).serial;
+    const std::uint32_t serial = matches_.get_match(signed_path->stream_name).serial;
     if (is_of_earlier_match(*signed_path, serial)) {
       return responder->send({.status = 403, .body = "the URL is for an earlier match\n"});
     }
@@ -214,14 +213,8 @@ void PullServer::serve_resource(TimePoint arrival_time, const http::HttpRequest&
 
 void PullServer::apply_matches() {
   for (auto& [name, stream] : streams_) {
-    stream.set_match(posix::get_monotonic_time(), get_match(name));
+    stream.set_match(posix::get_monotonic_time(), matches_.get_match(name));
   }
-}
-
-MatchId PullServer::get_match(std::string_view stream_name) const {
-  const std::uint64_t stream_id = derive_stream_id(stream_name);
-  const std::uint32_t* serial = find_value(serials_, stream_id);
-  return {stream_id, serial != nullptr ? *serial : 0};
 }
 
 // After a pause of the process, requests can precede the next update_state().

@@ -35,7 +35,7 @@ class PullServer {
   void set_keys(KeyRing keys);
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids);
   // These three have the preconditions of LadderService.
-  void set_matches(MatchSerials serials);
+  void set_matches(MatchTable matches);
   void update_timeline(TrackId track_id, TrackTimeline timeline);
   void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
                  ChunkContext context);
@@ -59,7 +59,6 @@ class PullServer {
   void serve_resource(TimePoint arrival_time, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
   void apply_matches();
-  [[nodiscard]] MatchId get_match(std::string_view stream_name) const;
   [[nodiscard]] bool is_serving() const;
   [[nodiscard]] LadderService* find_track_stream(TrackId track_id);
   [[nodiscard]] bool is_ready() const;
@@ -70,7 +69,7 @@ class PullServer {
   PullReport report_;
   // For the server's thread.
   KeyRing keys_;
-  MatchSerials serials_;
+  MatchTable matches_;
   std::set<std::uint64_t> revoked_viewer_ids_;
   PullState state_ = PullState::starting;
   TimePoint state_time_ = infinite_past;

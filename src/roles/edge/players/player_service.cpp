@@ -158,8 +158,8 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   return nullptr;
 }
 
-void PlayerService::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
-  matches_.set_ended_streams(now, names);
+void PlayerService::handle_match_change(TimePoint now) {
+  matches_.handle_match_change(now);
   for (const auto& [id, track] : context_.tracks.get_tracks())
     release_stripes_of_earlier_match(now, track);
 }

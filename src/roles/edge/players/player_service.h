@@ -36,7 +36,7 @@ class PlayerService {
   void run_tick(TimePoint now);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
-  void set_ended_streams(TimePoint now, const std::set<std::string>& names);
+  void handle_match_change(TimePoint now);
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }

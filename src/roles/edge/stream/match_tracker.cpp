@@ -1,26 +1,19 @@
 #include "roles/edge/stream/match_tracker.h"
 
 #include <algorithm>
-
-#include "wire/stream_access.h"
+#include <utility>
 
 namespace fogrelay::edge {
 
-void MatchTracker::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
-  std::set<std::uint64_t> stream_ids;
-  for (const std::string& name : names) stream_ids.insert(derive_stream_id(name));
-  if (!std::ranges::includes(stream_ids, ended_stream_ids_)) start_time_ = now;
-  ended_stream_ids_ = std::move(stream_ids);
-}
-
-MatchId MatchTracker::get_controlled_match(std::uint64_t stream_id) const {
-  MatchId match = config_.get_current_match(stream_id);
-  if (ended_stream_ids_.contains(stream_id)) match.serial |= 1;
-  return match;
+void MatchTracker::handle_match_change(TimePoint now) {
+  for (const auto& [name, match] :
+       std::exchange(previous_matches_, *config_.matches).list_matches()) {
+    if (is_break(match) && !config_.matches->has_ended(name)) start_time_ = now;
+  }
 }
 
 MatchId MatchTracker::get_match(std::uint64_t stream_id, TrackId track_id) const {
-  MatchId match = get_controlled_match(stream_id);
+  MatchId match = config_.get_current_match(stream_id);
   const IndexRecord* span = index_.get_chain(track_id).find_newest_record();
   if (span != nullptr && span->match.stream_id == stream_id)
     match.serial = std::max(match.serial, span->match.serial);
@@ -29,7 +22,7 @@ MatchId MatchTracker::get_match(std::uint64_t stream_id, TrackId track_id) const
 
 bool MatchTracker::has_missed_start(std::uint64_t stream_id, TrackId track_id) const {
   const MatchId match = get_match(stream_id, track_id);
-  return !is_break(match) && match != get_controlled_match(stream_id);
+  return !is_break(match) && match != config_.get_current_match(stream_id);
 }
 
 bool MatchTracker::precedes_match(const EdgeTrack& track, SequenceNumber sequence) const {
@@ -47,8 +40,7 @@ bool MatchTracker::may_lack_break_chunks(const EdgeTrack& track,
 SequenceNumber MatchTracker::get_last_servable_sequence(const EdgeTrack& track) const {
   if (track.stream == nullptr) return live_position;
   const MatchId match = get_match(track.stream->id, track.id);
-  return is_break(match) ? index_.find_last_chunk(track.id, {match.stream_id, match.serial - 1})
-                         : live_position;
+  return is_break(match) ? index_.find_last_chunk(track.id, match.get_match()) : live_position;
 }
 
 }  // namespace fogrelay::edge

@@ -3,8 +3,6 @@
 // The controls stop joins without a leader. Only the index says at which chunk a match ends.
 #pragma once
 
-#include <set>
-
 #include "roles/edge/stream/edge_track.h"
 #include "wire/cluster.h"
 #include "wire/stream_index.h"
@@ -17,7 +15,8 @@ class MatchTracker {
   MatchTracker(const ServerConfig& config, const StreamIndex& index)
       : config_{config}, index_{index} {}
 
-  void set_ended_streams(TimePoint now, const std::set<std::string>& names);
+  // Call after each assignment of ServerConfig::matches.
+  void handle_match_change(TimePoint now);
 
   // The later of the control's match and the newest span's. An odd serial marks a break.
   [[nodiscard]] MatchId get_match(std::uint64_t stream_id, TrackId track_id) const;
@@ -41,11 +40,9 @@ class MatchTracker {
   [[nodiscard]] SequenceNumber get_last_servable_sequence(const EdgeTrack& track) const;
 
  private:
-  [[nodiscard]] MatchId get_controlled_match(std::uint64_t stream_id) const;
-
   const ServerConfig& config_;
   const StreamIndex& index_;
-  std::set<std::uint64_t> ended_stream_ids_;
+  MatchTable previous_matches_;           // At the last handle_match_change.
   TimePoint start_time_ = infinite_past;  // Of the latest `start-match` for any stream.
 };
 

@@ -158,7 +158,7 @@ TEST_F(ClusterProblemsTest, OneStoppedStreamOfSeveralIsCriticalUnlessItsMatchHas
   EXPECT_THAT(get_titles(), ElementsAre("Stream final has no video"));
   EXPECT_EQ(get_problems().at(0).severity, ProblemSeverity::critical);
   for (std::uint32_t id = 0; id < site_count; ++id) {
-    get_reply(Role::edge, id).status->controls.ended_streams = {"final"};
+    get_reply(Role::edge, id).status->controls.matches.end_match("final");
   }
   EXPECT_THAT(get_titles(), IsEmpty());
 }

@@ -19,15 +19,36 @@ using enum ControlAction;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+// Releases up to 0.3.0 list the ended streams. Only 0.3.0 has the serials too.
+nlohmann::json format_released_state(const ControlState& state, bool has_serials) {
+  nlohmann::json json = state;
+  json["ended_streams"] = state.controls.matches.list_ended_streams();
+  json.erase("break_starts");
+  if (!has_serials) json.erase("match_serials");
+  return json;
+}
+
+nlohmann::json format_without_versions(const Controls& controls) {
+  nlohmann::json json = format_released_state({controls}, /*has_serials=*/false);
+  json.erase("versions");
+  return json;
+}
+
+MatchTable make_matches(std::uint32_t serial) {
+  MatchTable matches;
+  matches.set_serial("main", serial);
+  return matches;
+}
+
 class ControlFileTest : public testing::Test {
  protected:
   void SetUp() override { fs::create_directories(directory); }
   void TearDown() override { fs::remove_all(directory); }
 
   void write_as_release_030(const ControlState& state) const {
-    nlohmann::json json = state;
+    nlohmann::json json = format_released_state(state, /*has_serials=*/true);
     std::ofstream{path} << json;
-    if (state.controls.match_serials.empty()) return;
+    if (!json.contains("match_serials")) return;
     json["write_time_us"] = posix::get_wall_time().count();
     std::ofstream{directory / "controls-matches.json"} << json;
   }
@@ -35,12 +56,12 @@ class ControlFileTest : public testing::Test {
   void execute_without_versions(ControlRequest request, const nlohmann::json& arguments) const {
     add_account_ids(request, *keys);
     const auto controls = nlohmann::json::parse(std::ifstream{path}).get<Controls>();
-    std::ofstream{path} << nlohmann::json(apply_request(controls, request));
+    std::ofstream{path} << format_without_versions(apply_request(controls, request));
     audit_log.add_entry({.action = std::string{get_action_name(request.action)},
                          .arguments = arguments,
                          .result = "ok"});
   }
-  // Alternates between end-match and start-match.
+  // The state of release 0.3.0 after end-match and start-match in turn.
   [[nodiscard]] static ControlState record_match_controls(int count) {
     ControlState state;
     for (int index = 0; index < count; ++index) {
@@ -48,7 +69,7 @@ class ControlFileTest : public testing::Test {
                                      .stream_name = "main",
                                      .time = (index + 1) * 1s});
     }
-    return state;
+    return format_released_state(state, /*has_serials=*/true);
   }
   [[nodiscard]] static ControlState make_large_state() {
     ControlRequest request{.action = revoke_accounts, .time = 1'800'000'000s};
@@ -73,6 +94,7 @@ TEST_F(ControlFileTest, ControlsFromARollbackWinOverTheStoredOnesOfAnotherRole) 
       record_request(origin_state, {.action = restore_accounts, .ids = {id}, .time = 2s});
   origin_state = record_request(origin_state, {.action = revoke_nodes, .ids = {7}, .time = 3s});
   write_as_release_030(origin_state);
+  origin_state = read_control_file(directory);
   execute_without_versions({.action = start_match, .stream_name = "main"}, {{"stream", "main"}});
   execute_without_versions({.action = revoke_accounts, .names = {"unpaid"}},
                            {{"names", {"unpaid"}}});
@@ -81,7 +103,7 @@ TEST_F(ControlFileTest, ControlsFromARollbackWinOverTheStoredOnesOfAnotherRole) 
   const ControlState edge_state = read_control_file(directory, keys.get());
   for (const ControlState& state :
        {merge_states(edge_state, origin_state), merge_states(origin_state, edge_state)}) {
-    EXPECT_THAT(state.controls.ended_streams, IsEmpty());
+    EXPECT_FALSE(state.controls.matches.has_ended("main"));
     EXPECT_THAT(state.controls.revoked_node_ids, IsEmpty());
     EXPECT_THAT(state.controls.revoked_viewer_ids, ElementsAre(id));
   }
@@ -132,9 +154,8 @@ TEST_F(ControlFileTest, SerialContinuesAfterAReleaseWithoutSerials) {
   for (const auto& [count, expected_serial] : {std::pair{0, 4}, {1, 5}, {2, 6}, {3, 7}, {6, 6}}) {
     write_as_release_030(record_match_controls(4));
     ControlState released_state = record_match_controls(4 + count);
-    released_state.controls.match_serials.clear();
-    std::ofstream{path} << nlohmann::json(released_state);
-    released_state.controls.match_serials["main"] = expected_serial;
+    std::ofstream{path} << format_released_state(released_state, /*has_serials=*/false);
+    released_state.controls.matches = make_matches(expected_serial);
     EXPECT_EQ(read_control_file(directory), released_state) << count;
   }
 }
@@ -158,17 +179,17 @@ TEST_F(ControlFileTest, MatchOfAReleaseWithoutVersionsGetsItsStartFromTheAuditLo
   std::ofstream{path} << nlohmann::json(Controls{});
   const Controls controls = merge_states(previous, read_control_file(directory)).controls;
   EXPECT_GT(controls.match_start_times.at("main"), rollback_time);
-  EXPECT_EQ(controls.match_serials.at("main"), 4);
+  EXPECT_EQ(controls.matches, make_matches(4));
 }
 
 TEST_F(ControlFileTest, FileWithoutVersionsStaysInForceAndSpreadsOnlyRevocations) {
-  const Controls controls{.revoked_node_ids = {7}, .ended_streams = {"main"}};
-  std::ofstream{path} << nlohmann::json(controls);
+  const Controls controls{.revoked_node_ids = {7}, .matches = make_matches(1)};
+  std::ofstream{path} << format_without_versions(controls);
   write_control_file(directory, read_control_file(directory));
   const ControlState state = read_control_file(directory);
   EXPECT_EQ(merge_states(state, {}).controls, controls);
   EXPECT_EQ(merge_states({}, state).controls, Controls{.revoked_node_ids = {7}});
-  EXPECT_THAT(merge_states(state, record_match_controls(2)).controls.ended_streams, IsEmpty());
+  EXPECT_EQ(merge_states(state, record_match_controls(2)).controls.matches, make_matches(2));
 }
 
 TEST_F(ControlFileTest, FilesOfRelease030MigrateToOneFile) {
@@ -177,10 +198,9 @@ TEST_F(ControlFileTest, FilesOfRelease030MigrateToOneFile) {
   const Controls expected{.are_joins_frozen = true,
                           .excluded_site_ids = {1},
                           .revoked_node_ids = {7},
-                          .ended_streams = {"main"},
+                          .matches = make_matches(3),
                           .is_fleet_idle = true,
-                          .match_start_times = state.controls.match_start_times,
-                          .match_serials = {{"main", 3}}};
+                          .match_start_times = state.controls.match_start_times};
   EXPECT_EQ(nlohmann::json(state.controls), nlohmann::json(expected));
   EXPECT_TRUE(state.controls.match_start_times.contains("main"));
   EXPECT_TRUE(state.versions.contains("revoked_nodes/8"));

@@ -41,11 +41,11 @@ class MatchControlsTest : public testing::Test {
 };
 
 TEST_F(MatchControlsTest, FleetIdlesOnlyOnceEveryMatchHasEndedOnEveryEdge) {
-  edges[0].controls.ended_streams = {"derby"};
+  edges[0].controls.matches.end_match("derby");
   EXPECT_THAT(plan_actions(end_match, "final"), ElementsAre(end_match));
   EXPECT_THAT(format_match_summary(summarize_matches(make_replies())),
               HasSubstr("derby: ended only on 1 of 2 edges"));
-  edges[1].controls.ended_streams = {"derby"};
+  edges[1].controls.matches.end_match("derby");
   EXPECT_THAT(plan_actions(end_match, "final"), ElementsAre(end_match, idle_fleet));
   EXPECT_THAT(plan_actions(start_match, "derby"), ElementsAre(wake_fleet, start_match));
   EXPECT_THAT([&] { return plan_actions(idle_fleet, ""); },
@@ -90,9 +90,9 @@ TEST_F(MatchControlsTest, FleetDoesNotIdleWhileTheMatchesAreUnknown) {
 TEST_F(MatchControlsTest, FindsAMatchThatStartedWhileTheFleetWasIdled) {
   const ServerReply scheduler{
       .status = ServerStatus{.name = {Role::scheduler, 0}, .controls = {.is_fleet_idle = true}}};
-  edges[0].controls.ended_streams = {"derby", "final"};
+  for (const char* name : {"derby", "final"}) edges[0].controls.matches.end_match(name);
   EXPECT_FALSE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
-  edges[0].controls.ended_streams = {"derby"};
+  edges[0].controls.matches.start_match("final");
   EXPECT_TRUE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
 }
 

@@ -28,9 +28,9 @@ class ContentKeyTest : public testing::Test {
 
 TEST_F(ContentKeyTest, EachMatchStartsWithAKeyThatNoViewerHas) {
   const std::uint32_t first_id = seal_chunk_at(1s);
-  (*config.match_serials)[derive_stream_id("other")] = 2;
+  config.matches->set_serial("other", 2);
   EXPECT_EQ(seal_chunk_at(2s), first_id);
-  (*config.match_serials)[derive_stream_id("main")] = 2;
+  config.matches->set_serial("main", 2);
   EXPECT_EQ(seal_chunk_at(3s), first_id + 2);
   EXPECT_EQ(seal_chunk_at(4s), first_id + 2);
 }
@@ -56,7 +56,7 @@ TEST_F(ContentKeyTest, RestartedOriginResumesOnlyTheNewestKeyOfTheSameMatch) {
   EXPECT_EQ(restart_sealer(70, 30s), 70);
   EXPECT_EQ(restart_sealer(70, 31s), 72);
   EXPECT_EQ(restart_sealer(74, 2s), 76);
-  (*config.match_serials)[derive_stream_id("main")] = 1;
+  config.matches->set_serial("main", 1);
   EXPECT_EQ(restart_sealer(70, 2s), 72);
 }
 
@@ -65,7 +65,7 @@ TEST(RestartKeyTest, LoneOriginKeepsItsKeyOnlyWithinAMatch) {
     TestCluster cluster{{.origin_count = 1}};
     cluster.run_for(6s);
     cluster.kill_origin(0, fakes::DiskState::kept);
-    (*cluster.match_serials)[derive_stream_id("main")] = serial;
+    cluster.matches->set_serial("main", serial);
     cluster.run_for(2s);
     cluster.start_node(0);
     cluster.run_for(4s);

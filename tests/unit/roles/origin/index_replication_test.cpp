@@ -11,6 +11,10 @@ using fakes::DiskState;
 
 const std::uint64_t stream_id = derive_stream_id("main");
 
+void increment_serial(TestCluster& cluster) {
+  cluster.matches->set_serial("main", cluster.matches->get_match("main").serial + 1);
+}
+
 const StreamIndex& get_edge_index(TestCluster& cluster) {
   return cluster.get_edge(0).follower->get_index();
 }
@@ -45,7 +49,7 @@ class IndexReplicationTest : public testing::TestWithParam<std::size_t> {
 
 TEST_P(IndexReplicationTest, MatchEndsAtTheLastChunkThatWasSealedBeforeTheControl) {
   const SequenceNumber last_sequence = cluster.sealed_chunks.rbegin()->first;
-  ++(*cluster.match_serials)[stream_id];
+  increment_serial(cluster);
   cluster.run_for(100ms);
   EXPECT_EQ(find_last_match_chunk(cluster), last_sequence);
   cluster.run_for(1s);
@@ -55,14 +59,14 @@ TEST_P(IndexReplicationTest, MatchEndsAtTheLastChunkThatWasSealedBeforeTheContro
 TEST_P(IndexReplicationTest, MatchEndsWithoutInputAfterARestartOfAllNodes) {
   set_input_enabled(cluster, false);
   restart_all_nodes(cluster);
-  ++(*cluster.match_serials)[stream_id];
+  increment_serial(cluster);
   cluster.run_for(4s);
   EXPECT_EQ(find_last_match_chunk(cluster), cluster.get_published_chunks().back()->header.sequence);
 }
 
 TEST_P(IndexReplicationTest, RecordsOutlastTheSegmentsOfTheirChunks) {
   const SequenceNumber last_sequence = cluster.sealed_chunks.rbegin()->first;
-  ++(*cluster.match_serials)[stream_id];
+  increment_serial(cluster);
   cluster.run_for(150s);
   restart_all_nodes(cluster);
   cluster.run_for(4s);
@@ -73,7 +77,7 @@ TEST_P(IndexReplicationTest, RecordsOutlastTheSegmentsOfTheirChunks) {
 
 TEST_P(IndexReplicationTest, RecordsOfARetiredKeyReachANewEdge) {
   const SequenceNumber last_sequence = cluster.sealed_chunks.rbegin()->first;
-  ++(*cluster.match_serials)[stream_id];
+  increment_serial(cluster);
   cluster.run_for(1s);
   set_input_enabled(cluster, false);
   *cluster.keys = cluster.keys->stage_generation(expand_test_seed(3), expand_test_seed(4));
@@ -139,7 +143,7 @@ TEST(LostIndexTest, LoneOriginWithoutDiskUsesNoKeyThatARestartedEdgeHasIndexed) 
   const std::uint32_t previous_id = cluster.sealed_chunks.rbegin()->second.header.key_id;
   const std::size_t chunk_count = cluster.sealed_chunks.size();
   cluster.kill_origin(0, DiskState::empty);
-  (*cluster.match_serials)[stream_id] = 2;
+  cluster.matches->set_serial("main", 2);
   cluster.start_node(0);
   cluster.restart_edge(0);
   cluster.run_for(4s);
@@ -164,7 +168,7 @@ TEST_P(RandomIndexFaultTest, EdgesAgreeOnAnExactIndex) {
   for (int step = 0; step < 12; ++step) {
     const std::size_t index = random.generate_integer() % 3;
     set_input_enabled(cluster, random.generate_fraction() < 0.7);
-    ++(*cluster.match_serials)[stream_id];
+    increment_serial(cluster);
     run_randomly(60ms);
     if (random.generate_fraction() < 0.5) {
       cluster.kill_origin(index, DiskState::kept);

@@ -137,7 +137,7 @@ void TestCluster::start_node(std::size_t index) {
   config.cluster = cluster_info_;
   config.random_seed = random.generate_key<Key256>();
   config.keys = keys;
-  config.match_serials = match_serials;
+  config.matches = matches;
   const Duration offset = initial_wall_time + host.wall_clock_error - host.clock_offset;
   config.get_wall_clock_offset = [offset] { return offset; };
   config.origins = origin_addresses_;

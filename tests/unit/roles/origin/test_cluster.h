@@ -164,7 +164,7 @@ class TestCluster final : public OriginObserver {
   ClusterOptions options;
   TimePoint now{};
   std::shared_ptr<KeyRing> keys = make_key_ring(expand_test_seed(1), expand_test_seed(2));
-  std::shared_ptr<MatchSerials> match_serials = std::make_shared<MatchSerials>();
+  std::shared_ptr<MatchTable> matches = std::make_shared<MatchTable>();
   fakes::SimulatedEtcd etcd;
   Random random;
   double loss_probability = 0;

@@ -127,8 +127,7 @@ TEST_P(MatchEndCreditTest, NextSessionRepeatsUncreditedReports) {
     }
   }
   cluster.run_for(20s);
-  for (TestNode* edge : cluster.get_edges())
-    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
+  cluster.set_edge_serials(1);
   cluster.run_for(50s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   expect_full_credit();

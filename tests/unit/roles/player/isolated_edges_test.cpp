@@ -51,8 +51,7 @@ class IsolatedEdgesTest
       };
     }
     cluster.run_for(end_delay);
-    for (TestNode* edge : cluster.get_edges())
-      dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
+    cluster.set_edge_serials(1);
   }
 
   SmallCluster cluster{{}, 80, std::get<0>(GetParam()), 2};

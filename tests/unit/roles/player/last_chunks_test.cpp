@@ -7,12 +7,6 @@
 namespace fogrelay::player {
 namespace {
 
-void advance_match(SmallCluster& cluster, const std::set<std::string>& ended_names) {
-  cluster.advance_match("main", 1);
-  for (TestNode* edge : cluster.get_edges())
-    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams(ended_names);
-}
-
 TEST(LastChunksTest, ViewerWithAnExpiredTokenGetsThemAfterAShortBreakAndNoLaterChunk) {
   SmallCluster cluster{{}, 40, 0, 2};
   cluster.set_token_lifetime("expiring", 3s);
@@ -23,11 +17,11 @@ TEST(LastChunksTest, ViewerWithAnExpiredTokenGetsThemAfterAShortBreakAndNoLaterC
     return !is_stripe_packet(datagram);
   };
   cluster.run_for(300ms);
-  advance_match(cluster, {"main"});
+  cluster.advance_match("main", 1);
   cluster.run_for(200ms);
   const SequenceNumber last_sequence = reference.last_sequence;
   ASSERT_LT(player.last_sequence, last_sequence);
-  advance_match(cluster, {});
+  cluster.advance_match("main", 1);
   cluster.run_for(100ms);
   int later_stripe_count = 0;
   player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {

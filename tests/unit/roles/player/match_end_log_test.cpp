@@ -11,11 +11,6 @@ using testing::AnyOf;
 
 bool drop_datagram(const Address& /*source*/, Bytes& /*datagram*/) { return false; }
 
-void set_ended(TestNode& edge, bool has_ended) {
-  dynamic_cast<edge::Edge&>(*edge.node)
-      .set_ended_streams(has_ended ? std::set<std::string>{"main"} : std::set<std::string>{});
-}
-
 // The parameter is the number of fog nodes.
 class MatchEndLogTest : public testing::TestWithParam<std::uint32_t> {
  protected:
@@ -37,12 +32,8 @@ class MatchEndLogTest : public testing::TestWithParam<std::uint32_t> {
   void end_match() {
     due_count = reference.played_count;
     cluster.advance_match("main", 1);
-    for (TestNode* edge : edges) set_ended(*edge, true);
   }
-  void start_match() {
-    cluster.advance_match("main", 1);
-    for (TestNode* edge : edges) set_ended(*edge, false);
-  }
+  void start_match() { cluster.advance_match("main", 1); }
   void end_match_during_outage() {
     set_filter(drop_datagram);
     cluster.run_for(5s);
@@ -94,8 +85,6 @@ TEST_P(MatchEndLogTest, StreamWasRenamedInThePreviousBreak) {
   cluster.run_for(5s);
   due_count = reference.played_count + initial_difference;
   cluster.advance_match("final", 1);
-  for (TestNode* edge : edges)
-    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main", "final"});
   end_outage();
   cluster.run_for(10s);
   EXPECT_THAT(player.released_count_at_end - due_count, AnyOf(0, 1));
@@ -133,7 +122,7 @@ TEST_P(MatchEndLogTest, RestartedEdgesLocateTheEndOfAStoppedStream) {
   cluster.restart_edges();
   cluster.run_for(100ms);
   due_count = reference.played_count;
-  for (TestNode* edge : edges) set_ended(*edge, true);  // The origin records no end.
+  cluster.set_edge_serials(1);  // The origin records no end.
   cluster.run_for(4s);
   end_outage();
   expect_complete_logs();
@@ -156,7 +145,6 @@ TEST_P(MatchEndLogTest, AllEdgesLostTheirDisksAfterTheEnd) {
   cluster.run_for(3s);
   for (const std::uint32_t index : {0, 1}) cluster.erase_saved_index(index);
   cluster.restart_edges();
-  for (TestNode* edge : edges) set_ended(*edge, true);
   cluster.run_for(4s);
   end_outage();
   expect_complete_logs();
@@ -166,7 +154,6 @@ TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   end_match_during_outage();
   cluster.erase_saved_index(0);
   cluster.restart_edge(0);
-  set_ended(*edges[0], true);
   cluster.run_for(7s);
   end_outage();
   expect_complete_logs();
@@ -175,7 +162,6 @@ TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
 TEST_P(MatchEndLogTest, AllEdgesRestartedAfterTheEnd) {
   end_match_during_outage();
   cluster.restart_edges();
-  for (TestNode* edge : edges) set_ended(*edge, true);
   cluster.run_for(7s);
   end_outage();
   expect_complete_logs();
@@ -200,9 +186,9 @@ TEST_P(MatchEndLogTest, FirstEdgeAppliedTheEndLate) {
   cluster.run_for(3s);
   due_count = reference.played_count;
   cluster.advance_match("main", 1);
-  set_ended(*edges[1], true);
+  cluster.set_edge_serial(*edges[0], 0);
   cluster.run_for(5s);
-  set_ended(*edges[0], true);
+  cluster.set_edge_serial(*edges[0], 1);
   cluster.run_for(4s);
   end_outage();
   expect_complete_logs();
@@ -240,8 +226,8 @@ TEST_P(MatchEndLogTest, OutageSpansABreakBetweenTwoChunks) {
 }
 
 TEST_P(MatchEndLogTest, NextMatchPlaysIfTheOriginMissedBothControls) {
-  for (const bool has_ended : {true, false}) {
-    for (TestNode* edge : edges) set_ended(*edge, has_ended);
+  for (const std::uint32_t serial : {1, 2}) {
+    cluster.set_edge_serials(serial);
     cluster.run_for(3s);
   }
   const TestNode& player = cluster.add_player();
@@ -308,7 +294,7 @@ TEST_P(MatchEndLogTest, OriginAppliedTheEndBeforeTheEdges) {
     return !cluster.is_edge(source) || parse_stripe_packet(datagram);
   });
   cluster.run_for(200ms);
-  for (TestNode* edge : edges) set_ended(*edge, true);
+  cluster.set_edge_serials(1);
   cluster.run_for(20ms);
   set_filter(nullptr);
   expect_complete_logs();
@@ -320,10 +306,6 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
   const auto count_released_chunks = [](Duration outage_duration) {
     SmallCluster isolated{{}, 80, GetParam(), 2};
     const TestNode& player = isolated.add_player();
-    const auto set_match_ended = [&](bool has_ended) {
-      isolated.advance_match("main", 1);
-      for (TestNode* edge : isolated.get_edges()) set_ended(*edge, has_ended);
-    };
     isolated.run_for(8s);
     const TimePoint outage_end_time = isolated.get_time() + outage_duration;
     for (TestNode* edge : isolated.get_edges()) {
@@ -333,11 +315,11 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
       };
     }
     isolated.run_for(2s);
-    set_match_ended(true);
+    isolated.advance_match("main", 1);
     isolated.run_for(8s);
     EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
     const int played_count = player.played_count;
-    set_match_ended(false);
+    isolated.advance_match("main", 1);
     isolated.run_for(12s);
     EXPECT_GT(player.played_count, played_count);
     return played_count + player.skipped_count;
@@ -357,10 +339,6 @@ class IsolatedMatchBoundaryTest : public testing::Test {
       };
     }
   }
-  void set_match_ended(bool has_ended) {
-    cluster.advance_match("main", 1);
-    for (TestNode* edge : cluster.get_edges()) set_ended(*edge, has_ended);
-  }
 
   SmallCluster cluster{{}, 80, 0, 2};
 };
@@ -370,7 +348,7 @@ TEST_F(IsolatedMatchBoundaryTest, EndedFollowsTheLastSkips) {
   cluster.run_for(8s);
   isolate_edges(6s);
   cluster.run_for(2s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(10s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_GT(player.skipped_count, 30);
@@ -383,7 +361,7 @@ TEST_F(IsolatedMatchBoundaryTest, EndedWaitsForTheRecordForAtMost7Seconds) {
   cluster.run_for(8s);
   isolate_edges(1h);
   cluster.run_for(2s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(8s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
@@ -397,18 +375,18 @@ TEST_F(IsolatedMatchBoundaryTest, EndedDoesNotWaitIfTheEncoderHadStopped) {
   cluster.run_for(4s);
   isolate_edges(1h);
   cluster.run_for(2s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(4s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
 }
 
 TEST_F(IsolatedMatchBoundaryTest, JoinJustAfterStartMatchSkipsNoChunkOfTheBreak) {
   cluster.run_for(4s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(4s);
   isolate_edges(4s);
   cluster.run_for(600ms);
-  set_match_ended(false);
+  cluster.advance_match("main", 1);
   const TestNode& player = cluster.add_player();
   cluster.run_for(12s);
   EXPECT_GT(player.played_count, 50);
@@ -427,7 +405,6 @@ TEST(EndedMatchKeyTest, PlayerGetsTheKeyOfItsLastChunks) {
     cluster.run_for(100ms);
   ASSERT_LE(player.played_count + 8, reference.played_count);
   cluster.advance_match("main", 1);
-  set_ended(*cluster.get_edges().front(), true);
   cluster.run_for(100ms);
   player.filter_datagram = nullptr;
   cluster.run_for(5s);
@@ -471,18 +448,14 @@ TEST(RelayedIndexTest, PlayerWithoutEdgesLogsTheEndOfAnEpochThatFogNodesName) {
 
 TEST(NextMatchGapTest, OriginRestartInABreakWithoutInputCausesNoGap) {
   SmallCluster cluster{{}, 80, 0};
-  const auto set_match_ended = [&](bool has_ended) {
-    cluster.advance_match("main", 1);
-    set_ended(*cluster.get_edges().front(), has_ended);
-  };
   cluster.run_for(4s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(2s);
   cluster.stop_input();
   cluster.run_for(2s);
   cluster.start_origin();
   cluster.run_for(4s);
-  set_match_ended(false);
+  cluster.advance_match("main", 1);
   const TestNode& player = cluster.add_player();
   cluster.run_for(6s);
   cluster.start_input();

@@ -13,10 +13,6 @@ namespace {
 using testing::ElementsAre;
 using testing::Key;
 
-void set_ended_streams(const std::vector<TestNode*>& edges, const std::set<std::string>& names) {
-  for (TestNode* edge : edges) dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams(names);
-}
-
 class MatchEndTest : public testing::TestWithParam<std::uint32_t> {};
 
 TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
@@ -25,7 +21,6 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
   cluster.run_for(4s);
   for (TestNode* player : players) player->notices.clear();
   cluster.advance_match("main", 1);
-  set_ended_streams(cluster.get_edges(), {"main"});
   players.push_back(&cluster.add_player());
   cluster.run_for(3s);
   for (TestNode* player : players) {
@@ -38,7 +33,6 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
     EXPECT_EQ(player->played_count, 0);
   }
   cluster.advance_match("main", 1);
-  set_ended_streams(cluster.get_edges(), {"other"});
   cluster.run_for(8s);
   for (const TestNode* player : players) {
     EXPECT_GT(player->played_count, 50);
@@ -70,11 +64,11 @@ TEST(NextMatchTest, PlayerKeepsTheSitesThatItHasLearned) {
   dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node).set_site_list(signed_list);
   cluster.run_for(5s);
   cluster.get_edges()[0]->is_frozen = true;
-  set_ended_streams(cluster.get_edges(), {"main"});
+  cluster.set_edge_serials(1);
   cluster.run_for(30s);
   ASSERT_TRUE(node.notices.contains(PlayerNotice::ended));
   node.played_count = 0;
-  set_ended_streams(cluster.get_edges(), {});
+  cluster.set_edge_serials(0);
   cluster.run_for(15s);
   EXPECT_GT(node.played_count, 50);
 }
@@ -85,11 +79,11 @@ TEST(NextMatchTest, PlayerReportsUnreachableServersAndTakesNewSitesBetweenMatche
   ClusterInfo both_sites;
   Player& player = add_player_of_first_site(cluster, node, both_sites);
   cluster.run_for(3s);
-  set_ended_streams(cluster.get_edges(), {"main"});
+  cluster.set_edge_serials(1);
   cluster.run_for(15s);
   EXPECT_FALSE(player.are_servers_unreachable());
   cluster.get_edges()[0]->is_frozen = true;
-  set_ended_streams(cluster.get_edges(), {});
+  cluster.set_edge_serials(0);
   node.played_count = 0;
   both_sites.site_list_version = 0;
   player.set_sites(both_sites);
@@ -108,7 +102,7 @@ TEST(WaitingPlayerTest, IsNotAdmittedAfterTheEndOfTheMatch) {
   edge.set_joins_frozen(true);
   const TestNode& player = cluster.add_player();
   cluster.run_for(4s);
-  edge.set_ended_streams({"main"});
+  cluster.set_edge_serials(1);
   edge.set_joins_frozen(false);
   cluster.run_for(4s);
   EXPECT_FALSE(player.notices.contains(PlayerNotice::admitted));
@@ -121,13 +115,11 @@ TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndWhenTheNextMatchStarts) {
   TestNode& player = cluster.add_viewer("", "expiring");
   cluster.run_for(6s);
   cluster.advance_match("main", 1);
-  set_ended_streams(cluster.get_edges(), {"main"});
   cluster.run_for(60s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
   const int played_count = player.played_count;
   cluster.advance_match("main", 1);
-  set_ended_streams(cluster.get_edges(), {});
   cluster.run_for(10s);
   EXPECT_THAT(player.notices[PlayerNotice::access_denied], testing::HasSubstr("expired"));
   player.notices.clear();
@@ -142,10 +134,10 @@ TEST(StaleEdgeTest, EdgeThatMissedTheStartEndsNoPlayersMatch) {
   for (TestNode*& player : players) player = &cluster.add_player();
   cluster.run_for(4s);
   for (TestNode* edge : cluster.get_edges()) {
-    set_ended_streams({edge}, {"main"});
+    cluster.set_edge_serial(*edge, 1);
     players.push_back(&cluster.add_player());
     cluster.run_for(6s);
-    set_ended_streams({edge}, {});
+    cluster.set_edge_serial(*edge, 0);
     cluster.run_for(6s);
   }
   for (const TestNode* player : players) {
@@ -173,7 +165,7 @@ TEST(DeliveryAccountTest, CreditsEqualTheBytesThatArrivedThroughFailuresAndDepar
   cluster.run_for(4s);
   cluster.remove_player(*players[0]);
   cluster.run_for(20s);
-  set_ended_streams(cluster.get_edges(), {"main"});
+  cluster.set_edge_serials(1);
   cluster.run_for(4s);
 
   std::map<std::uint64_t, double> credits;

@@ -159,8 +159,6 @@ TEST_P(FinalCountTest, EdgesCountTheLastChunksOfAMatch) {
   };
   cluster.run_for(8s + GetParam());
   cluster.advance_match("main", 1);
-  for (TestNode* edge : cluster.get_edges())
-    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
   cluster.run_for(12s);
   double played_count = 0;
   double skipped_count = 0;

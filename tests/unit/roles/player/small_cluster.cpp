@@ -32,6 +32,10 @@ void TestNode::trace_message(Direction direction, const Address& peer, ByteView 
 
 constexpr Duration wall_clock_offset = 1'800'000'000s;
 
+static void report_match_change(TestNode& node) {
+  if (auto* edge = dynamic_cast<edge::Edge*>(node.node.get())) edge->handle_match_change();
+}
+
 template <typename Config>
 Config SmallCluster::make_config() {
   Config config;
@@ -40,7 +44,7 @@ Config SmallCluster::make_config() {
   if constexpr (std::is_base_of_v<ServerConfig, Config>) {
     config.keys = key_rings_.emplace_back(std::make_shared<KeyRing>(keys_));
     config.get_wall_clock_offset = [] { return wall_clock_offset; };
-    config.match_serials = match_serials_;
+    config.matches = matches_;
     config.read_token_claims = [this](std::string_view token) {
       const auto entry = token_expiries_.find(token);
       return TokenClaims{std::string{token},
@@ -78,6 +82,7 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     TestNode& scheduler = nodes_.at(site.scheduler.get_ipv4());
     auto edge_config = make_config<edge::EdgeConfig>();
     edge_config.site_id = site.id;
+    edge_config.matches = std::make_shared<MatchTable>();
     edge_config.max_stream_count = max_stream_count;
     edge_config.origins = list_origin_addresses();
     edge_config.observe_player = [this, id = site.id](TimePoint, const edge::PlayerSample& sample) {
@@ -110,6 +115,7 @@ void SmallCluster::restart_edge(std::size_t index) {
   auto& [edge, config] = edge_configs_.at(index);
   config.random_seed = expand_test_seed(++seed_count_);
   edge->node = edge::create_edge(config, *edge, now_);
+  report_match_change(*edge);
 }
 
 void SmallCluster::restart_edges() {
@@ -121,7 +127,23 @@ void SmallCluster::set_token_lifetime(const std::string& token, Duration lifetim
 }
 
 void SmallCluster::advance_match(const std::string& stream_name, std::uint32_t increment) {
-  (*match_serials_)[derive_stream_id(stream_name)] += increment;
+  matches_->set_serial(stream_name, matches_->get_match(stream_name).serial + increment);
+  for (auto& [edge, config] : edge_configs_) {
+    *config.matches = *matches_;
+    report_match_change(*edge);
+  }
+}
+
+void SmallCluster::set_edge_serial(const TestNode& edge, std::uint32_t serial) {
+  for (auto& [node, config] : edge_configs_) {
+    if (node != &edge) continue;
+    config.matches->set_serial("main", serial);
+    report_match_change(*node);
+  }
+}
+
+void SmallCluster::set_edge_serials(std::uint32_t serial) {
+  for (const TestNode* edge : get_edges()) set_edge_serial(*edge, serial);
 }
 
 std::vector<Address> SmallCluster::list_origin_addresses() const {

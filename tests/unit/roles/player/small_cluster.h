@@ -127,6 +127,9 @@ class SmallCluster {
   void set_token_lifetime(const std::string& token, Duration lifetime);
   // Raises MatchId::serial on all servers.
   void advance_match(const std::string& stream_name, std::uint32_t increment = 2);
+  // These two set the serial of "main" on edges only, as if the other servers had missed a control.
+  void set_edge_serial(const TestNode& edge, std::uint32_t serial);
+  void set_edge_serials(std::uint32_t serial);
   // Applies to the nodes that start afterwards.
   void set_initial_track(TrackId id);
   // Applies to the players that start afterwards. nullopt gives each an account of its own.
@@ -187,7 +190,8 @@ class SmallCluster {
   std::vector<std::shared_ptr<KeyRing>> key_rings_;  // One for each server.
   std::optional<std::string> account_;
   std::map<std::string, Duration, std::less<>> token_expiries_;
-  std::shared_ptr<MatchSerials> match_serials_ = std::make_shared<MatchSerials>();
+  // Of the origins and the schedulers. Each edge has a table of its own.
+  std::shared_ptr<MatchTable> matches_ = std::make_shared<MatchTable>();
   std::uint64_t seed_count_ = 0;
   std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
   fakes::SimulatedEtcd etcd_;

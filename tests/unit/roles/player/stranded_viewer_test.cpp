@@ -345,8 +345,6 @@ TEST_P(MissedMatchEndTest, EveryChunkUpToTheEndIsPlayedOrLogged) {
     if (restarts_origin) cluster.start_origin();
     cluster.run_for(5s);
     cluster.advance_match("main", 1);
-    for (TestNode* edge : cluster.get_edges())
-      dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
     const int due_count = witness.played_count + witness.skipped_count;
     cluster.run_for(GetParam());
     player.is_frozen = false;

@@ -26,11 +26,6 @@ class StreamChangeTest : public testing::Test {
     cluster.set_tracks(std::move(tracks));
     cluster.start_origin();
   }
-  void set_ended_streams(const std::set<std::string>& names) {
-    cluster.advance_match("main", 1);
-    for (TestNode* edge : cluster.get_edges())
-      dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams(names);
-  }
   bool is_playing(const TestNode& player) {
     const int initial_count = player.played_count;
     cluster.run_for(1s);
@@ -134,10 +129,10 @@ TEST_F(StreamChangeTest, ViewerWhoMissesABreakBeforeANewEpochLogsNoSkip) {
     held_datagrams.emplace_back(source, datagram);
     return false;
   };
-  set_ended_streams({"main"});
+  cluster.advance_match("main", 1);
   cluster.run_for(4s);
   cluster.start_origin();
-  set_ended_streams({});
+  cluster.advance_match("main", 1);
   cluster.run_for(3s);
   viewer.node = std::move(paused_player);
   viewer.filter_datagram = {};

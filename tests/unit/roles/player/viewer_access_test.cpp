@@ -75,7 +75,7 @@ TEST(ViewerAccessTest, RenamedStreamNeedsAValidTokenThatListsIt) {
 
 TEST(ViewerAccessTest, ExpiredTokenThatWaitsJoinsNoStreamWithANewName) {
   SmallCluster cluster({}, 40, 0);
-  control_edges(cluster, [](edge::Edge& edge) { edge.set_ended_streams({"main"}); });
+  cluster.set_edge_serials(1);
   cluster.set_token_lifetime("expiring", 10s);
   const TestNode& player = cluster.add_viewer("", "expiring");
   cluster.run_for(12s);
@@ -407,12 +407,6 @@ class OfflineAccountChangeTest : public testing::Test {
     ASSERT_EQ(player.played_count, reference.played_count);
     player.filter_datagram = [](const Address&, Bytes&) { return false; };
   }
-  void set_match_ended(bool has_ended) {
-    cluster.advance_match("main", 1);
-    control_edges(cluster, [&](edge::Edge& edge) {
-      edge.set_ended_streams(has_ended ? std::set<std::string>{"main"} : std::set<std::string>{});
-    });
-  }
   void end_outage() {
     cluster.run_for(1s);
     player.filter_datagram = {};
@@ -433,7 +427,7 @@ class OfflineAccountChangeTest : public testing::Test {
 TEST_F(OfflineAccountChangeTest, LogsTheLastChunksOfTheMatch) {
   cluster.run_for(5s);
   set_token(player, make_jwt("bob"));
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   end_outage();
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_EQ(player.played_count + player.skipped_count, reference.played_count);
@@ -442,10 +436,10 @@ TEST_F(OfflineAccountChangeTest, LogsTheLastChunksOfTheMatch) {
 TEST_F(OfflineAccountChangeTest, LogsNoChunkOfABreak) {
   set_token(player, make_jwt("bob"));
   cluster.run_for(2s);
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   cluster.run_for(12s);
   const int missed_count = reference.played_count - player.played_count;
-  set_match_ended(false);
+  cluster.advance_match("main", 1);
   end_outage();
   EXPECT_EQ(player.skipped_count, missed_count);
   expect_session_of_new_account();
@@ -486,7 +480,7 @@ TEST_F(OfflineAccountChangeTest, LogsTheLastChunksIfTheMatchEndsBetweenTheSessio
   cluster.run_for(3s);
   ASSERT_TRUE(player.filter_datagram);
   player.observe_message = {};
-  set_match_ended(true);
+  cluster.advance_match("main", 1);
   end_outage();
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_EQ(player.played_count + player.skipped_count, reference.played_count);
