@@ -535,7 +535,7 @@ model testers and a code review made at that commit.
 - [new-scheduler-drops-first-request](bugs/new-scheduler-drops-first-request.md): The scheduler of a new site dropped a player's first request for credit.
 - [policer-reported-as-shortage](bugs/policer-reported-as-shortage.md): A viewer behind a policer is occasionally reported as lowered for lack of capacity. *Open.*
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
-- [restart-after-rotation-loses-credit](bugs/restart-after-rotation-loses-credit.md): A scheduler that restarts just after a short key rotation refuses the open receipts. *Open.*
+- [restart-after-rotation-loses-credit](bugs/restart-after-rotation-loses-credit.md): A scheduler that restarts just after a short key rotation refused the open receipts.
 - [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
 - [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions.
 - [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.

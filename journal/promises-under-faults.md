@@ -15,7 +15,7 @@ log's fix. It also wrote the fixes below, so [another tester](#the-repetition-af
 | 1 | Three origins have 160 tracks, and no fault | Nothing is published, in 3 of 3 runs | 50 tracks play, and so do 160 with a lone origin | [Fixed](many-matches.md#three-origins) |
 | 2 | The origin of a CMAF stream pauses for 4 s | The store resumes up to 3 s behind the CDN. hls.js times out on a blocking reload, and then gets a playlist that is two segments older than its own. It stalled for over 1 s after 6 of 11 pauses, and twice showed nothing for the rest of the run, 17 s and over 60 s | No such stall with dash.js, or when only the edge pauses | Fixed: the CDN answers while a waiting reload shows that the client is ahead. The longest stall in 10 pauses was 1.0 s |
 | 3 | All servers lose power just after a control or a rotation | It stays in force, but `fogrelay audit` is empty, in 2 of 2 runs | The entries are there without a power loss | Fixed: they are synced before the confirmation. Queries are not |
-| 4 | Schedulers restart at the end of a rotation with a short overlap | Up to about 20 s of credit is lost | 99.6% with the default overlap | [Open](bugs/restart-after-rotation-loses-credit.md) |
+| 4 | Schedulers restart at the end of a rotation with a short overlap | Up to about 20 s of credit is lost | 99.6% with the default overlap | [Fixed](bugs/restart-after-rotation-loses-credit.md) |
 | 5 | Any `fogrelay rehearse`, from `c99f12de` on | It ended with an exception and no report. Behind that, `skip_free_fraction` was always 1 | | Fixed. Ten unit tests had shown it |
 | 6 | All three origins are killed for 2.2 s, over delayed links | The two chunks that they had stored but not sent are published 3.1 s late, and logged as skips. That is 2 to 4% of five windows, so `timeliness` fails, in one of two runs | The same seed passes without the delay and the power loss | Not changed. No server had those chunks before their deadline, but [promises.md](../docs/promises.md) has no such exception, so the rule has none either |
 

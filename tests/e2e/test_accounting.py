@@ -57,8 +57,8 @@ def test_crash_of_a_scheduler_loses_no_credit(start_cluster, stream_path):
     assert credited_count < sum(box.get_metric("fog_sent_bytes_total") for box in boxes)
 
 
-def test_scheduler_that_is_down_during_a_key_rotation_loses_no_credit(start_cluster):
-    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 3)
+def test_scheduler_that_is_down_during_a_key_rotation_loses_no_credit(start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 3)
     operator = Operator(cluster)
     (scheduler,) = cluster.get_members("scheduler")
     cluster.kill_member(*cluster.get_members("player"))
