@@ -8,10 +8,8 @@ edge::Edge& get_edge(TestNode* node) { return dynamic_cast<edge::Edge&>(*node->n
 
 void run_break(SmallCluster& cluster, Duration duration) {
   cluster.advance_match("main", 1);
-  for (TestNode* edge : cluster.get_edges()) get_edge(edge).set_ended_streams({"main"});
   cluster.run_for(duration);
   cluster.advance_match("main", 1);
-  for (TestNode* edge : cluster.get_edges()) get_edge(edge).set_ended_streams({});
 }
 
 // The parameter is the duration of the break, in ms.
