@@ -15,8 +15,8 @@ not help, because the missing bytes preceded the player's first keyframe. The te
 
 **Cost.** With such audio, a ladder's output waits for the PES packet that completes the frame.
 
-**Not covered.** The first audio after a join or a discontinuity can still start inside a frame. So can that after a switch to
-another audio configuration, if its PES packets are shorter than two frames.
+**Not covered.** The first audio after a switch to another audio configuration can start inside a frame, if its PES packets are shorter
+than two frames. A join and a discontinuity have [a later fix](../audio-start.md).
 
 **Tests.** `test_switch_keeps_audio_frames_that_span_pes_packets` and
 `test_skip_leaves_only_whole_audio_frames_if_they_span_pes_packets`.

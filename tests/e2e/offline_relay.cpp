@@ -96,6 +96,7 @@ class OutputRecorder {
 
 struct InputRun : OwnedInputData {
   std::size_t offset;
+  std::vector<origin::ChunkDraft> chunks;
 };
 using KeyframeInterval = std::vector<InputRun>;
 
@@ -134,6 +135,20 @@ void extend_preambles(std::vector<std::vector<KeyframeInterval>>& renditions) {
   }
 }
 
+// Each run ends a chunk, as if the input paused after it.
+void cut_chunks(std::vector<KeyframeInterval>& rendition) {
+  const Settings settings;
+  origin::Chunker chunker(settings, containers::ts_packet_size, 1, settings.max_chunk_duration);
+  chunker.set_contiguous(true);
+  for (KeyframeInterval& interval : rendition) {
+    for (InputRun& run : interval) {
+      const auto add_chunk = [&](const origin::ChunkDraft& draft) { run.chunks.push_back(draft); };
+      chunker.add_input({}, run.get_view(), add_chunk);
+      chunker.handle_timeout(TimePoint{settings.max_chunk_duration}, add_chunk);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay
 
@@ -143,6 +158,7 @@ int main(int argument_count, char** arguments) {
   std::istringstream paths(arguments[1]);
   for (std::string path; std::getline(paths, path, ',');) renditions.push_back(scan_file(path));
   if (renditions.size() > 1) extend_preambles(renditions);
+  std::ranges::for_each(renditions, cut_chunks);
   std::filesystem::current_path(arguments[2]);
   const std::size_t skip_start = argument_count > 4 ? std::stoul(arguments[3]) : 0;
   const std::size_t skip_end = argument_count > 4 ? std::stoul(arguments[4]) : 0;
@@ -150,27 +166,27 @@ int main(int argument_count, char** arguments) {
   OutputRecorder recorder;
   bool follows_skip = false;
   containers::RenditionSplicer splicer([&](const PlayedChunk& chunk) {
-    recorder.add_chunk(chunk, std::exchange(follows_skip, false));
+    recorder.add_chunk(chunk, !chunk.precedes_skip && std::exchange(follows_skip, false));
   });
-  SequenceNumber sequence;
   for (std::size_t index = 0; index < renditions[0].size(); ++index) {
     const TrackId track_id{
         static_cast<std::uint16_t>((std::max(index, 1UL) - 1) % renditions.size())};
     for (const InputRun& run : renditions[track_id.value].at(index)) {
-      sequence = sequence.get_next();
-      if (run.offset >= skip_start && run.offset < skip_end && track_id == TrackId{}) {
-        splicer.handle_skip(sequence);
-        follows_skip = true;
-        continue;
+      for (const origin::ChunkDraft& chunk : run.chunks) {
+        if (run.offset >= skip_start && run.offset < skip_end && track_id == TrackId{}) {
+          splicer.handle_skip(chunk.sequence);
+          follows_skip = true;
+          continue;
+        }
+        splicer.add_chunk({.sequence = chunk.sequence,
+                           .payload = chunk.payload,
+                           .random_access_offset = chunk.random_access_offset,
+                           .preamble = chunk.preamble,
+                           .is_discontinuity = chunk.is_discontinuity,
+                           .track_id = track_id,
+                           .can_switch = renditions.size() > 1,
+                           .frame_end_mask = chunk.frame_end_mask});
       }
-      splicer.add_chunk(
-          {.sequence = sequence,
-           .payload = run.bytes,
-           .random_access_offset = run.fields.is_random_access ? std::optional(0U) : std::nullopt,
-           .preamble = run.preamble,
-           .is_discontinuity = run.fields.is_discontinuity,
-           .track_id = track_id,
-           .can_switch = renditions.size() > 1});
     }
   }
   splicer.flush_packets();

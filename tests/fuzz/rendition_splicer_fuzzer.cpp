@@ -1,11 +1,15 @@
 // Splices arbitrary packets, with switches and skips that the packets' last bytes select.
 #include "media/containers/splice/audio_overlap.h"
+#include "media/containers/splice/audio_start_filter.h"
 #include "media/containers/splice/rendition_splicer.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fogrelay;
   using containers::ts_packet_size;
-  containers::RenditionSplicer splicer([](const PlayedChunk& chunk) {
+  containers::AudioStartFilter filter;
+  containers::RenditionSplicer splicer([&](const PlayedChunk& chunk) {
+    if (chunk.is_discontinuity || chunk.precedes_skip) filter.restart_streams();
+    if (filter.filter_packets(chunk.payload).size() % ts_packet_size != 0) __builtin_trap();
     if (chunk.payload.size() % ts_packet_size != 0 || chunk.preamble.size() % ts_packet_size != 0 ||
         chunk.random_access_offset.value_or(0) > chunk.payload.size()) {
       __builtin_trap();
@@ -21,6 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     chunk.preamble = selector % 2 == 0 ? chunk.payload : ByteView{data, chunk_size};
     chunk.random_access_offset = selector % 3 == 0 ? std::optional(0U) : std::nullopt;
     chunk.is_discontinuity = selector % 31 == 0;
+    chunk.frame_end_mask = bytes[chunk_size - 2];
     if (selector % 7 == 0) ++chunk.track_id.value;
     chunk.preamble = overlap
                          .extend_preamble(chunk.track_id.value % 2, {.bytes = chunk.payload,

@@ -80,15 +80,18 @@ void PageOutput::restart_output() {
 }
 
 void PageOutput::remux_chunk(const PlayedChunk& chunk) {
+  const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
   if (cursor_) {
     // In a ladder, the splicer inserts the preamble.
-    if (std::exchange(follows_skip_, false) && !chunk.can_switch) cursor_->handle_skip();
-    return post_message(
-        {{"type", "streamData"}},
-        cursor_->select_bytes(chunk, containers::has_parameter_sets(chunk.preamble)));
+    if (follows_skip && !chunk.can_switch) cursor_->handle_skip();
+    if (cursor_->is_waiting() || (chunk.can_switch && chunk.is_discontinuity)) {
+      audio_filter_.restart_streams();
+    }
+    const ByteView bytes =
+        cursor_->select_bytes(chunk, containers::has_parameter_sets(chunk.preamble));
+    return post_message({{"type", "streamData"}}, audio_filter_.filter_packets(bytes));
   }
-  frame_source_.add_chunk(now_, now_.time_since_epoch(),
-                          playback::OwnedChunk(chunk, std::exchange(follows_skip_, false)));
+  frame_source_.add_chunk(now_, now_.time_since_epoch(), playback::OwnedChunk(chunk, follows_skip));
   segment_writer_.flush_frames();
 }
 

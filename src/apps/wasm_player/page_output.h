@@ -5,6 +5,7 @@
 #include "apps/wasm_player/page_gateway.h"
 #include "apps/wasm_player/page_host.h"
 #include "base/stream/stream_cursor.h"
+#include "media/containers/splice/audio_start_filter.h"
 #include "media/containers/splice/rendition_splicer.h"
 #include "media/playback/frame_source.h"
 #include "media/playback/viewer_messages.h"
@@ -58,6 +59,7 @@ class PageOutput final : public PlayerOutput {
   playback::FrameSource frame_source_;
   containers::RenditionSplicer splicer_;
   std::optional<StreamCursor> cursor_;
+  containers::AudioStartFilter audio_filter_;  // For the bytes of cursor_.
   std::optional<PageGateway> gateway_;
   bool follows_skip_ = false;
 };

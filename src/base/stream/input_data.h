@@ -35,6 +35,10 @@ struct InputData {
   bool is_damaged = false;  // Packets were lost on the path from the encoder.
   bool is_late = false;     // A CMAF record that is too late to send, so the origin only stores it.
   std::vector<InputCue> cues;  // Those that precede a frame that starts in this run.
+  // Set if a video frame starts at the first byte: how many bytes earlier its predecessor ended.
+  std::optional<std::size_t> frame_end_distance;
+  // The source delimits its frames, and no video frame is incomplete after the last byte.
+  bool ends_with_whole_frame = false;
 
   // The run without its first `size` bytes, and without the marks of its first byte if that is
   // gone.
@@ -45,7 +49,8 @@ struct InputData {
             .offset = offset + size,
             .is_audio_only = is_audio_only,
             .media_time = media_time,
-            .cues = cues};
+            .cues = cues,
+            .ends_with_whole_frame = ends_with_whole_frame};
   }
 };
 

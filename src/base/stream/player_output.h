@@ -27,6 +27,18 @@ struct PlayedChunk {
   // Set by a RenditionSplicer after a gap: its previous output ended with a whole video frame.
   bool follows_whole_frame = false;
   TrackFormat format = TrackFormat::transport_stream;
+  // Bit n is set if the origin knows that the track's video, up to the end of the chunk n before
+  // this one in the epoch, ends with a whole frame. Most such ends are known only from the next
+  // frame, and thus only in later chunks.
+  std::uint64_t frame_end_mask = 0;
+  // Set by a RenditionSplicer: these packets precede the latest skip, but needed frame_end_mask.
+  bool precedes_skip = false;
+
+  [[nodiscard]] bool confirms_frame_end(SequenceNumber chunk_sequence) const {
+    const std::uint64_t distance = sequence.value - chunk_sequence.value;
+    return chunk_sequence.get_epoch() == sequence.get_epoch() && distance < 64 &&
+           (frame_end_mask >> distance & 1) != 0;
+  }
 };
 
 enum class SwitchReason : std::uint8_t {

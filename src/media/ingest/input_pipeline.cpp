@@ -49,6 +49,10 @@ void InputPipeline::add_bytes(TimePoint now, const std::string& sender_name, Byt
   add_input(now, sender_name, &InputSender::add_bytes, bytes);
 }
 
+void InputPipeline::add_frames(TimePoint now, const std::string& sender_name, ByteView packets) {
+  add_input(now, sender_name, &InputSender::add_frames, packets);
+}
+
 void InputPipeline::add_datagram(TimePoint now, const std::string& sender_name, ByteView datagram) {
   add_input(now, sender_name, &InputSender::add_datagram, datagram);
 }
@@ -361,8 +365,9 @@ void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
       headers && std::exchange(are_cached_headers_due_, false)) {
     scanner_.set_default_parameter_sets(headers->parameter_sets);
   }
-  aac_inserter_ ? scanner_.scan_packets(aac_inserter_->insert_audio(packets))
-                : scanner_.scan_packets(packets);
+  const bool has_whole_frames = active_sender_->second.has_whole_frames();
+  aac_inserter_ ? scanner_.scan_packets(aac_inserter_->insert_audio(packets), has_whole_frames)
+                : scanner_.scan_packets(packets, has_whole_frames);
   const TimePoint video_time = active_sender_->second.get_activity().video_time;
   if (video_time > infinite_past && now - video_time > video_timeout && can_log_problem(now)) {
     spdlog::error("input from {} continues, but has had no video for {:.0f} s",

@@ -31,6 +31,8 @@ class InputPipeline {
   // `sender_name` identifies one connection or source address, and appears in the log. That of
   // a network encoder has its address as one word.
   void add_bytes(TimePoint now, const std::string& sender_name, ByteView bytes);
+  // For a sender whose `packets` always end with a whole video frame.
+  void add_frames(TimePoint now, const std::string& sender_name, ByteView packets);
   // `datagram` can be RTP.
   void add_datagram(TimePoint now, const std::string& sender_name, ByteView datagram);
   // A network source calls it every source_poll_interval, unless input arrives.

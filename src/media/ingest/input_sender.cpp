@@ -27,6 +27,11 @@ void InputSender::add_bytes(TimePoint now, ByteView bytes) {
   queue_.push_back({now, std::move(packets)});
 }
 
+void InputSender::add_frames(TimePoint now, ByteView packets) {
+  has_whole_frames_ = true;
+  add_bytes(now, packets);
+}
+
 void InputSender::add_datagram(TimePoint now, ByteView datagram) {
   if (is_rtcp_packet(datagram) && (rtp_stream_ || !is_bare_transport_stream(datagram))) {
     return;

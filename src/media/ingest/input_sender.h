@@ -31,6 +31,8 @@ class InputSender {
       : start_time_(now), filter_(program_number) {}
 
   void add_bytes(TimePoint now, ByteView bytes);
+  void add_frames(TimePoint now, ByteView packets);  // See InputPipeline.
+  [[nodiscard]] bool has_whole_frames() const { return has_whole_frames_; }
   void add_datagram(TimePoint now, ByteView datagram);  // With or without an RTP header.
   void handle_timeout(TimePoint now);
 
@@ -90,6 +92,7 @@ class InputSender {
   std::optional<std::int64_t> video_dts_;
   std::deque<QueuedPackets> queue_;
   std::size_t queued_size_ = 0;
+  bool has_whole_frames_ = false;
   bool has_earlier_packets_ = false;
   Bytes first_bytes_;  // For describe_invalid_input.
   std::uint64_t reported_invalid_size_ = 0;

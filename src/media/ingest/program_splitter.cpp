@@ -15,6 +15,12 @@ void ProgramSplitter::add_bytes(TimePoint now, const std::string& sender_name, B
   }
 }
 
+void ProgramSplitter::add_frames(TimePoint now, const std::string& sender_name, ByteView packets) {
+  for (InputPipeline& pipeline : pipelines_) {
+    pipeline.add_frames(now, qualify_name(sender_name, pipeline), packets);
+  }
+}
+
 void ProgramSplitter::add_datagram(TimePoint now, const std::string& sender_name,
                                    ByteView datagram) {
   for (InputPipeline& pipeline : pipelines_) {

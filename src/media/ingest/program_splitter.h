@@ -15,6 +15,7 @@ class ProgramSplitter {
                               std::optional<std::uint16_t> program_number);
 
   void add_bytes(TimePoint now, const std::string& sender_name, ByteView bytes);
+  void add_frames(TimePoint now, const std::string& sender_name, ByteView packets);
   void add_datagram(TimePoint now, const std::string& sender_name, ByteView datagram);
   void handle_timeout(TimePoint now);
   void remove_sender(const std::string& sender_name);

@@ -19,9 +19,10 @@ constexpr std::size_t max_cue_count_per_frame = 16;
 
 }  // namespace
 
-void TsScanner::scan_packets(ByteView packets) {
+void TsScanner::scan_packets(ByteView packets, bool ends_with_whole_frame) {
   containers::for_each_packet(packets, [this](ByteView packet) { scan_packet(packet); });
-  deliver_packets(pending_start_ ? std::exchange(pending_start_->offset, 0) : packets_.size());
+  deliver_packets(pending_start_ ? std::exchange(pending_start_->offset, 0) : packets_.size(),
+                  ends_with_whole_frame && !pending_start_);
 }
 
 void TsScanner::mark_discontinuity() {
@@ -65,6 +66,9 @@ void TsScanner::scan_packet(ByteView bytes) {
   containers::append_bytes(packets_, bytes);
   if (tracker_.get_program().has_primary_payload(packet)) {
     scan_primary_packet(packet);
+    size_since_primary_packet_ = 0;
+  } else if (size_since_primary_packet_) {
+    *size_since_primary_packet_ += bytes.size();
   }
   if (const auto& audio = tracker_.get_program().audio; audio && packet.pid == audio->pid) {
     scan_audio_packet(packet);
@@ -175,9 +179,14 @@ void TsScanner::scan_video_bytes(const containers::TsPacket& packet,
       const std::size_t frame_size = keyframe_finder_.get_frame_bytes().size();
       Bytes header = take_pes_header(keyframe_finder_.get_stream_size() - frame_size);
       // `packets_` is empty if an earlier keyframe was marked after this packet.
-      const bool starts_pes_packet =
-          !packets_.empty() && packet.is_unit_start && frame_size <= bytes.size() &&
+      const bool starts_packet =
+          !packets_.empty() && frame_size <= bytes.size() &&
           std::ranges::none_of(bytes.first(bytes.size() - frame_size), std::identity{});
+      if (starts_packet && size_since_primary_packet_) {
+        deliver_packets(packets_.size() - containers::ts_packet_size);
+        frame_end_distance_ = size_since_primary_packet_;
+      }
+      const bool starts_pes_packet = starts_packet && packet.is_unit_start;
       pending_start_ = starts_pes_packet ? create_start_at_last_packet(std::move(header))
                                          : create_start_after_last_packet(std::move(header));
     }
@@ -251,11 +260,12 @@ void TsScanner::mark_random_access(StartPoint start, std::optional<std::int64_t>
 void TsScanner::discard_pending_frame() {
   pending_start_.reset();
   pes_headers_.clear();
+  size_since_primary_packet_.reset();
   keyframe_finder_.handle_loss();
 }
 
 // Delivers the first `size` bytes of `packets_`.
-void TsScanner::deliver_packets(std::size_t size) {
+void TsScanner::deliver_packets(std::size_t size, bool ends_with_whole_frame) {
   if (size == 0) {
     return;
   }
@@ -273,7 +283,9 @@ void TsScanner::deliver_packets(std::size_t size) {
                  .switch_point = std::exchange(switch_point_, std::nullopt),
                  .media_time = media_time_,
                  .is_damaged = std::exchange(is_damaged_, false),
-                 .cues = std::move(cues)});
+                 .cues = std::move(cues),
+                 .frame_end_distance = std::exchange(frame_end_distance_, std::nullopt),
+                 .ends_with_whole_frame = ends_with_whole_frame});
   has_delivered_ = true;
   preamble_.reset();
   containers::erase_prefix(packets_, size);

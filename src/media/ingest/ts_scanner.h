@@ -1,5 +1,5 @@
 // Passes the packets of a transport stream with one program through unchanged, and marks random
-// access points and discontinuities. See journal/random-access-points.md.
+// access points, frame ends and discontinuities. See journal/random-access-points.md.
 #pragma once
 
 #include <deque>
@@ -24,8 +24,8 @@ class TsScanner {
   explicit TsScanner(std::function<void(const InputData&)> handle_input)
       : handle_input_(std::move(handle_input)) {}
 
-  // The size of `packets` is a multiple of ts_packet_size.
-  void scan_packets(ByteView packets);
+  // The size of `packets` is a multiple of ts_packet_size. See InputData for the flag.
+  void scan_packets(ByteView packets, bool ends_with_whole_frame = false);
   // The next packet belongs to another stream than the previous one.
   void mark_discontinuity();
   void clear_parameter_sets() {
@@ -75,7 +75,7 @@ class TsScanner {
   [[nodiscard]] std::optional<StartPoint> create_start_after_last_packet(Bytes pes_header) const;
   void mark_random_access(StartPoint start, std::optional<std::int64_t> pts);
   void discard_pending_frame();
-  void deliver_packets(std::size_t size);
+  void deliver_packets(std::size_t size, bool ends_with_whole_frame = false);
 
   std::function<void(const InputData&)> handle_input_;
   containers::ProgramTracker tracker_;
@@ -88,6 +88,8 @@ class TsScanner {
   std::map<std::uint64_t, Bytes> pes_headers_;
   std::optional<StartPoint> pending_start_;  // Of the frame that is not yet classified.
   std::uint8_t continuity_counter_ = 0;      // Of the primary stream's last packet.
+  // Of the packets since that one. Not set before the first, nor after a loss.
+  std::optional<std::size_t> size_since_primary_packet_;
   std::uint64_t continuity_error_count_ = 0;
   std::optional<std::int64_t> last_dts_;
   std::optional<std::int64_t> first_audio_dts_;
@@ -101,6 +103,7 @@ class TsScanner {
   Bytes packets_;
   std::optional<Bytes> preamble_;  // Set at a random access point.
   std::optional<std::uint32_t> switch_point_;
+  std::optional<std::size_t> frame_end_distance_;
   bool is_discontinuity_ = false;
   bool is_damaged_ = false;
   std::deque<Timestamp> timestamps_;     // Of the primary stream in `packets_`.

@@ -25,13 +25,21 @@ void FrameSource::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk&
       if (view.follows_whole_frame) demuxer_.end_video_frame();
       timeline_.flush_frames();
       restart_at_random_access();
+      if (resets_audio(view)) timeline_.reset_audio();
     }
     if (std::exchange(track_id_, view.track_id) != view.track_id) {
       timeline_.mark_rendition_switch();
     }
-    timeline_.set_capture_time(wall_time - view.delay);
+    if (!view.precedes_skip) timeline_.set_capture_time(wall_time - view.delay);
     demuxer_.demux_packets(
         cursor_.select_bytes(view, containers::has_parameter_sets(view.preamble)));
+  });
+}
+
+void FrameSource::end_input(bool ends_with_whole_frame) {
+  restart_on_failure([&] {
+    if (ends_with_whole_frame) demuxer_.end_video_frame();
+    timeline_.flush_frames();
   });
 }
 

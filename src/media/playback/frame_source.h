@@ -19,6 +19,13 @@ class FrameSource final : private containers::FrameSink {
   // With several renditions, `chunk` must come from a RenditionSplicer.
   // `wall_time` is the present time since the Unix epoch.
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk);
+  // Outputs the retained frames. The next chunk, if any, must follow a skip.
+  void end_input(bool ends_with_whole_frame);
+  // True if the audio from `chunk` on depends on no earlier one, with AudioTiming::encoder. The
+  // origins may have lost the end of the previous epoch, so that only some packagers have it.
+  [[nodiscard]] static bool resets_audio(const PlayedChunk& chunk) {
+    return chunk.is_discontinuity && chunk.sequence.get_index() == 0;
+  }
   // Flushes the sinks if the input has paused. Call it several times a second.
   void handle_timeout(TimePoint now);
 

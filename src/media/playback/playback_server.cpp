@@ -45,10 +45,10 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
 }
 
 void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
-  server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip_)] {
+  const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
+  server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
     add_chunk(owned_chunk);
   });
-  follows_skip_ = false;
 }
 
 void PlaybackServer::play_cmaf_chunk(const PlayedChunk& chunk) {

@@ -56,16 +56,6 @@ std::optional<AudioConfig> read_stream_mux_config(BitReader& reader) {
 
 }  // namespace
 
-std::size_t find_adts_frame_size(ByteView bytes) {
-  return bytes[0] == 0xff && (bytes[1] & 0xf6) == 0xf0 ? containers::read_adts_frame_size(bytes)
-                                                       : 0;
-}
-
-std::size_t read_latm_frame_size(ByteView bytes) {
-  BitReader reader(bytes);
-  return reader.read_bits(11) == 0x2b7 ? latm_header_size + reader.read_bits(13) : 0;
-}
-
 std::optional<containers::CodedAudioFrame> LatmParser::operator()(ByteView frame) {
   BitReader reader(frame.subspan(latm_header_size));
   if (!reader.read_flag()) config_ = read_stream_mux_config(reader);

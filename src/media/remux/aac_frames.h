@@ -5,9 +5,6 @@
 
 namespace fogrelay::remux {
 
-[[nodiscard]] std::size_t find_adts_frame_size(ByteView bytes);
-[[nodiscard]] std::size_t read_latm_frame_size(ByteView bytes);
-
 // Reads what DVB and ISDB send: one program with one layer, and one raw data block per frame.
 class LatmParser {
  public:

@@ -1,5 +1,6 @@
 #include "media/remux/ac3_frames.h"
 
+#include "media/containers/audio/frame_size.h"
 #include "media/containers/ts/bit_writer.h"
 #include "media/containers/ts/nal_unit.h"
 #include "media/containers/ts/ts_packet.h"
@@ -7,6 +8,7 @@
 namespace fogrelay::remux {
 namespace {
 
+using containers::ac3_bitrates_kbps;
 using containers::AudioConfig;
 using containers::BitWriter;
 using containers::Codec;
@@ -18,10 +20,6 @@ constexpr unsigned first_sample_rate_index = 3;  // That of the fscod 0.
 constexpr unsigned six_blocks_code = 3;
 constexpr unsigned dual_mono_mode = 0;  // These two are values of acmod.
 constexpr unsigned stereo_mode = 2;
-constexpr std::array<unsigned, 19> bitrates_kbps{32,  40,  48,  56,  64,  80,  96,  112, 128, 160,
-                                                 192, 224, 256, 320, 384, 448, 512, 576, 640};
-
-bool is_enhanced(ByteView frame) { return frame[5] >> 3 > 10; }
 
 // The size of cmixlev, surmixlev and dsurmod, which AC-3 has between acmod and lfeon.
 unsigned count_mix_level_bits(unsigned mode) {
@@ -131,21 +129,8 @@ class SilenceWriter {
 
 }  // namespace
 
-std::size_t read_ac3_frame_size(ByteView bytes) {
-  if (read_big_endian<std::uint16_t>(bytes.data()) != sync_word) return 0;
-  if (is_enhanced(bytes))
-    return std::size_t{2} * ((read_big_endian<std::uint16_t>(&bytes[2]) & 0x7ff) + 1);
-  const unsigned rate_code = bytes[4] >> 6;
-  const unsigned size_code = bytes[4] & 0x3f;
-  if (rate_code == 3 || size_code / 2 >= bitrates_kbps.size()) return 0;
-  const std::size_t word_count =
-      bitrates_kbps.at(size_code / 2) * 96000 /
-      containers::audio_sample_rates.at(first_sample_rate_index + rate_code);
-  return 2 * (word_count + (rate_code == 1 ? size_code % 2 : 0));
-}
-
 std::optional<containers::CodedAudioFrame> parse_ac3_frame(ByteView frame) {
-  const bool is_eac3 = is_enhanced(frame);
+  const bool is_eac3 = containers::is_eac3_frame(frame);
   containers::BitReader reader(frame.subspan(4));
   const unsigned rate_code = reader.read_bits(2);
   if (is_eac3) {
@@ -168,7 +153,7 @@ std::optional<containers::CodedAudioFrame> parse_ac3_frame(ByteView frame) {
 Bytes write_silent_ac3_frame(const AudioConfig& config) {
   SilenceWriter writer(config);
   Bytes frame = config.codec == Codec::ac3 ? writer.write_ac3_fields() : writer.write_eac3_fields();
-  const std::size_t size = read_ac3_frame_size(frame);
+  const std::size_t size = containers::read_audio_frame_size(Codec::ac3, frame);
   frame.resize(size / 2);
   append_crc(frame);
   frame.resize(size);
@@ -179,11 +164,11 @@ Bytes write_silent_ac3_frame(const AudioConfig& config) {
 Bytes write_ac3_configuration(const AudioConfig& config) {
   const bool is_eac3 = config.codec == Codec::eac3;
   BitWriter writer;
-  if (is_eac3) writer.write_bits(bitrates_kbps.back() << 3, 16);  // With one substream.
+  if (is_eac3) writer.write_bits(ac3_bitrates_kbps.back() << 3, 16);  // With one substream.
   writer.write_bits(config.sample_rate_index - first_sample_rate_index, 2);
   writer.write_bits(is_eac3 ? eac3_version : ac3_version, 5);
   writer.write_bits(config.channel_configuration, is_eac3 ? 9 : 7);  // After bsmod.
-  is_eac3 ? writer.write_zeros(8) : writer.write_bits((bitrates_kbps.size() - 1) << 5, 10);
+  is_eac3 ? writer.write_zeros(8) : writer.write_bits((ac3_bitrates_kbps.size() - 1) << 5, 10);
   return writer.take_bytes();
 }
 

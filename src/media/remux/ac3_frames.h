@@ -5,7 +5,6 @@
 
 namespace fogrelay::remux {
 
-[[nodiscard]] std::size_t read_ac3_frame_size(ByteView bytes);
 // Of E-AC-3 it takes the first independent substream, which has up to 5.1 channels, in frames of
 // six blocks.
 [[nodiscard]] std::optional<containers::CodedAudioFrame> parse_ac3_frame(ByteView frame);

@@ -11,14 +11,14 @@ std::optional<AudioFormat> find_audio_format(containers::Codec codec) {
   using enum containers::Codec;
   switch (codec) {
     case aac:
-      return {{find_adts_frame_size, containers::parse_adts_frame, write_silent_aac_block}};
+      return {{containers::parse_adts_frame, write_silent_aac_block}};
     case aac_latm:
-      return {{read_latm_frame_size, LatmParser{}, write_silent_aac_block}};
+      return {{LatmParser{}, write_silent_aac_block}};
     case mpeg_audio:
-      return {{read_mpeg_audio_frame_size, parse_mpeg_audio_frame, write_silent_mpeg_audio_frame}};
+      return {{parse_mpeg_audio_frame, write_silent_mpeg_audio_frame}};
     case ac3:
     case eac3:
-      return {{read_ac3_frame_size, parse_ac3_frame, write_silent_ac3_frame}};
+      return {{parse_ac3_frame, write_silent_ac3_frame}};
     default:
       return std::nullopt;
   }

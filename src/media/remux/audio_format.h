@@ -7,16 +7,11 @@
 
 namespace fogrelay::remux {
 
-// The functions below need this many bytes of a frame to find its size.
-inline constexpr std::size_t audio_header_size = 7;
-
 // Turns one whole frame into an MP4 sample without a PTS, or returns nullopt if MP4 cannot carry
 // it.
 using AudioFrameParser = std::function<std::optional<containers::CodedAudioFrame>(ByteView frame)>;
 
 struct AudioFormat {
-  // Returns 0 unless `bytes` starts with a frame header.
-  std::size_t (*read_frame_size)(ByteView bytes);
   AudioFrameParser parse_frame;  // It can keep state, so each stream needs its own AudioFormat.
   Bytes (*write_silent_frame)(const containers::AudioConfig& config);
 };

@@ -2,14 +2,15 @@
 
 #include <utility>
 
+#include "media/containers/audio/frame_size.h"
 #include "media/containers/ts/nal_unit.h"
 #include "media/containers/ts/video_headers.h"
-#include "media/remux/audio_format.h"
 #include "media/remux/picture_reader.h"
 
 namespace fogrelay::remux {
 namespace {
 
+using containers::audio_header_size;
 using containers::Codec;
 
 class AccessUnitSplitter final : public containers::FrameSplitter {
@@ -67,14 +68,14 @@ class AccessUnitSplitter final : public containers::FrameSplitter {
 
 class AudioSplitter final : public containers::FrameSplitter {
  public:
-  explicit AudioSplitter(const AudioFormat& format) : read_frame_size_(format.read_frame_size) {}
+  explicit AudioSplitter(Codec codec) : codec_(codec) {}
 
   void split_frames(Bytes& bytes, const FrameHandler& handle_frame) override {
     containers::append_bytes(buffer_, bytes);
     end_offset_ += std::ssize(bytes);
     ByteView unread = buffer_;
     while (unread.size() >= audio_header_size) {
-      const std::size_t size = read_frame_size_(unread);
+      const std::size_t size = containers::read_audio_frame_size(codec_, unread);
       if (size <= audio_header_size) {
         unread = unread.subspan(1);
         continue;
@@ -87,7 +88,7 @@ class AudioSplitter final : public containers::FrameSplitter {
   }
 
  private:
-  std::size_t (*read_frame_size_)(ByteView bytes);
+  Codec codec_;
   Bytes buffer_;
   std::int64_t end_offset_ = 0;
 };
@@ -101,7 +102,7 @@ class DiscardingSplitter final : public containers::FrameSplitter {
 
 std::unique_ptr<containers::FrameSplitter> create_splitter(Codec codec) {
   if (has_nal_units(codec)) return std::make_unique<AccessUnitSplitter>(codec);
-  if (const auto format = find_audio_format(codec)) return std::make_unique<AudioSplitter>(*format);
+  if (has_audio_frame_sizes(codec)) return std::make_unique<AudioSplitter>(codec);
   return std::make_unique<DiscardingSplitter>();
 }
 

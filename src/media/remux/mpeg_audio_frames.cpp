@@ -1,5 +1,6 @@
 #include "media/remux/mpeg_audio_frames.h"
 
+#include "media/containers/audio/frame_size.h"
 #include "media/containers/ts/bit_writer.h"
 #include "media/containers/ts/nal_unit.h"
 
@@ -14,50 +15,26 @@ constexpr unsigned mono_mode = 3;
 constexpr std::array<unsigned, 3> sample_rate_indices{4, 3, 5};
 constexpr unsigned half_rate_offset = 3;
 
-struct Header {
-  AudioConfig config;
-  std::size_t frame_size;
-};
+}  // namespace
 
-std::optional<Header> parse_header(ByteView bytes) {
-  // In kbit/s, from the bitrate_index 1 on: MPEG-2, and the layers 2 and 3 of MPEG-1.
-  constexpr std::array<std::array<int, 14>, 3> bitrates{
-      {{8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160},
-       {32, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384},
-       {32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320}}};
-  containers::BitReader reader(bytes);
-  if (reader.read_bits(12) != sync_word) return std::nullopt;
-  const bool is_mpeg1 = reader.read_flag();
-  const unsigned layer = 4 - reader.read_bits(2);
-  reader.read_flag();
-  const unsigned bitrate_index = reader.read_bits(4) - 1;
-  const unsigned frequency = reader.read_bits(2);
-  const unsigned padding_size = reader.read_bits(2) >> 1;
-  if ((layer != 2 && layer != 3) || bitrate_index >= bitrates[0].size() ||
-      frequency >= sample_rate_indices.size()) {
+std::optional<containers::CodedAudioFrame> parse_mpeg_audio_frame(ByteView frame) {
+  if (frame.size() < containers::audio_header_size ||
+      containers::read_audio_frame_size(containers::Codec::mpeg_audio, frame) == 0) {
     return std::nullopt;
   }
+  containers::BitReader reader(frame);
+  reader.read_bits(12);  // The sync word.
+  const bool is_mpeg1 = reader.read_flag();
+  const unsigned layer = 4 - reader.read_bits(2);
+  reader.read_bits(5);  // protection_bit and bitrate_index.
+  const unsigned frequency = reader.read_bits(2);
+  reader.read_bits(2);  // padding_bit and private_bit.
   const AudioConfig config{
       .codec = containers::Codec::mpeg_audio,
       .object_type = layer,
       .sample_rate_index = sample_rate_indices.at(frequency) + (is_mpeg1 ? 0 : half_rate_offset),
       .channel_configuration = reader.read_bits(2) == mono_mode ? 1U : 2U};
-  const int byte_rate = 125 * bitrates.at(is_mpeg1 ? layer - 1 : 0).at(bitrate_index);
-  return {{config, (config.get_frame_sample_count() * byte_rate / config.get_sample_rate()) +
-                       padding_size}};
-}
-
-}  // namespace
-
-std::size_t read_mpeg_audio_frame_size(ByteView bytes) {
-  const std::optional<Header> header = parse_header(bytes);
-  return header ? header->frame_size : 0;
-}
-
-std::optional<containers::CodedAudioFrame> parse_mpeg_audio_frame(ByteView frame) {
-  const std::optional<Header> header = parse_header(frame);
-  if (!header) return std::nullopt;
-  return {{.config = header->config, .bytes = Bytes(frame.begin(), frame.end())}};
+  return {{.config = config, .bytes = Bytes(frame.begin(), frame.end())}};
 }
 
 // Zeros after the header allocate no bits to any subband.
@@ -75,7 +52,8 @@ Bytes write_silent_mpeg_audio_frame(const AudioConfig& config) {
       std::ranges::find(sample_rate_indices, rate_index) - sample_rate_indices.begin(), 2);
   writer.write_bits(config.channel_configuration == 1 ? mono_mode : 0, 4);
   Bytes frame = writer.take_bytes();
-  frame.resize(read_mpeg_audio_frame_size(frame));
+  frame.resize(containers::audio_header_size);
+  frame.resize(containers::read_audio_frame_size(config.codec, frame));
   return frame;
 }
 

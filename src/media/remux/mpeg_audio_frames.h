@@ -5,7 +5,6 @@
 
 namespace fogrelay::remux {
 
-[[nodiscard]] std::size_t read_mpeg_audio_frame_size(ByteView bytes);
 [[nodiscard]] std::optional<containers::CodedAudioFrame> parse_mpeg_audio_frame(ByteView frame);
 [[nodiscard]] Bytes write_silent_mpeg_audio_frame(const containers::AudioConfig& config);
 

@@ -41,6 +41,7 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
   header.is_discontinuity = draft.is_discontinuity;
+  header.frame_end_mask = draft.frame_end_mask;
   header.packing = draft.packed ? Packing::transport_stream : Packing::none;
   const ChunkContent content = draft.packed.value_or(ChunkContent{draft.preamble, draft.payload});
   packing_monitor_.add_chunk(draft, content, header.declared_mean_rate);

@@ -13,6 +13,7 @@ namespace {
 // A player requests a part only after its playlist, so a playlist does not wait for a full chunk.
 // The delay lets the playlists of one moment share a chunk.
 constexpr Duration document_flush_delay = 40ms;
+constexpr std::size_t max_end_offset_count = 63;  // The bits of frame_end_mask above bit 0.
 
 }  // namespace
 
@@ -36,6 +37,9 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
   if (input.is_discontinuity) {
     emit_draft(arrival_time, handle_draft);
     draft_.is_discontinuity = true;
+    end_offsets_.clear();
+  } else if (input.frame_end_distance) {
+    mark_frame_end(*input.frame_end_distance);
   }
   if (input.bytes.empty()) return;
   if (input.is_random_access && input.switch_point) {
@@ -45,6 +49,9 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
   if (draft_.format == TrackFormat::cmaf) return add_record(arrival_time, input, handle_draft);
   if (input.is_random_access && !draft_.random_access_offset) {
     mark_random_access(arrival_time, input.preamble, handle_draft);
+  }
+  if (input.ends_with_whole_frame) {
+    frame_end_offset_ = draft_offset_ + draft_.payload.size() + input.bytes.size();
   }
   for (std::size_t position = 0; position < input.bytes.size();) {
     if (draft_.payload.empty()) {
@@ -103,6 +110,27 @@ void Chunker::mark_random_access(TimePoint arrival_time, ByteView preamble,
   draft_.random_access_offset = static_cast<std::uint32_t>(draft_.payload.size());
 }
 
+// The last `distance` bytes lie between two video frames.
+void Chunker::mark_frame_end(std::size_t distance) {
+  frame_end_offset_ = draft_offset_ + draft_.payload.size();
+  for (std::size_t index = 0;
+       index < end_offsets_.size() && *frame_end_offset_ - end_offsets_[index] <= distance;
+       ++index) {
+    frame_end_mask_ |= std::uint64_t{2} << index;
+  }
+}
+
+// The mask takes no room from the payload, so a full chunk can lack the bits of the oldest chunks.
+std::uint64_t Chunker::take_frame_end_mask() {
+  draft_offset_ += draft_.payload.size();
+  end_offsets_.push_front(draft_offset_);
+  if (end_offsets_.size() > max_end_offset_count) end_offsets_.pop_back();
+  const std::uint64_t mask = frame_end_mask_ | (frame_end_offset_ == draft_offset_ ? 1 : 0);
+  frame_end_mask_ = mask << 1;
+  const std::size_t size = get_unused_size(stored_preamble_.size());
+  return size < sizeof(mask) ? mask & ((std::uint64_t{1} << (8 * size)) - 1) : mask;
+}
+
 void Chunker::handle_timeout(TimePoint now, const DraftHandler& handle_draft) {
   if (now >= get_next_timeout()) emit_draft(get_next_timeout(), handle_draft);
 }
@@ -112,11 +140,15 @@ TimePoint Chunker::get_next_timeout() const {
                                 : std::min(flush_time_, draft_.first_byte_time + max_duration_);
 }
 
-std::size_t Chunker::get_free_size(std::size_t preamble_size) const {
+std::size_t Chunker::get_unused_size(std::size_t preamble_size) const {
   const std::size_t capacity = data_stripe_count * get_max_stripe_size(settings_, draft_.sequence);
   const std::size_t size = chunk_overhead + preamble_size +
                            (is_packing_ ? packer_.get_output().size() : draft_.payload.size());
-  const std::size_t free_size = capacity - std::min(capacity, size);
+  return capacity - std::min(capacity, size);
+}
+
+std::size_t Chunker::get_free_size(std::size_t preamble_size) const {
+  const std::size_t free_size = get_unused_size(preamble_size);
   if (!is_packing_) return free_size / payload_alignment_ * payload_alignment_;
   return packable_packet_size *
          std::min(free_size / max_packed_packet_size,
@@ -129,6 +161,7 @@ void Chunker::emit_draft(TimePoint end_time, const DraftHandler& handle_draft) {
       draft_.is_discontinuity ? draft_.first_byte_time : previous_end_time_;
   draft_.duration = std::clamp(end_time - start_time, 0us, max_duration_);
   previous_end_time_ = end_time;
+  draft_.frame_end_mask = take_frame_end_mask();
   if (is_packing_) draft_.packed = {.preamble = stored_preamble_, .payload = packer_.get_output()};
   handle_draft(draft_);
   is_packing_ = uses_packing(settings_, payload_alignment_);

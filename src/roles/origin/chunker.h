@@ -1,6 +1,7 @@
 // Cuts the input of one epoch into chunks whose stripes fill their datagrams.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "roles/origin/origin.h"
@@ -24,6 +25,7 @@ struct ChunkDraft {
   Duration duration{};
   TrackFormat format = TrackFormat::transport_stream;
   std::optional<MediaTime> media_time;  // Of the last input.
+  std::uint64_t frame_end_mask = 0;     // See PlayedChunk.
 };
 
 // The longest preamble that fits into any chunk with one packet. It exceeds max_preamble_size.
@@ -48,6 +50,10 @@ class Chunker {
   void add_record(TimePoint arrival_time, const InputData& input, const DraftHandler& handle_draft);
   void mark_random_access(TimePoint arrival_time, ByteView preamble,
                           const DraftHandler& handle_draft);
+  void mark_frame_end(std::size_t distance);
+  [[nodiscard]] std::uint64_t take_frame_end_mask();
+  // The bytes that the chunk's stripes can hold besides its payload and a preamble of this size.
+  [[nodiscard]] std::size_t get_unused_size(std::size_t preamble_size) const;
   // How many more input bytes are certain to fit beside a preamble of this size in the chunk.
   [[nodiscard]] std::size_t get_free_size(std::size_t preamble_size) const;
   void emit_draft(TimePoint end_time, const DraftHandler& handle_draft);
@@ -61,6 +67,11 @@ class Chunker {
   TsPacker packer_;
   TimePoint previous_end_time_;
   TimePoint flush_time_ = infinite_future;  // Set while draft_ holds the end of a manifest.
+  // Offsets count the bytes of all chunks.
+  std::uint64_t draft_offset_ = 0;
+  std::deque<std::uint64_t> end_offsets_;  // Of the chunks since a discontinuity, newest first.
+  std::optional<std::uint64_t> frame_end_offset_;  // The latest one that is between two frames.
+  std::uint64_t frame_end_mask_ = 0;               // For draft_, without bit 0.
 };
 
 }  // namespace fogrelay::origin

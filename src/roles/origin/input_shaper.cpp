@@ -175,6 +175,7 @@ void InputShaper::release_input() {
       return;
     const InputData whole = head.data.get_view();
     InputData part = whole.get_suffix(head.released_size);
+    part.ends_with_whole_frame &= size == part.bytes.size();
     part.bytes = part.bytes.first(size);
     head.released_size += size;
     queued_size_ -= static_cast<double>(size);

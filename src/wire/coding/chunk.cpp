@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <stdexcept>
 #include <utility>
 
@@ -83,6 +84,16 @@ Packing read_packing(ByteView sealed_chunk) {
   return sealed_chunk[0] == zstd_format_version ? Packing::zstd : Packing::transport_stream;
 }
 
+std::uint64_t read_frame_end_mask(ByteView sealed_chunk, std::size_t body_size) {
+  const std::size_t size =
+      std::min(sizeof(std::uint64_t), sealed_chunk.size() - chunk_overhead - body_size);
+  std::uint64_t mask = 0;
+  for (std::size_t index = 0; index < size; ++index) {
+    mask |= std::uint64_t{sealed_chunk[chunk_header_size + body_size + index]} << (8 * index);
+  }
+  return mask;
+}
+
 ChunkContent split_body(ByteView body, std::size_t preamble_size) {
   return {.preamble = body.first(preamble_size), .payload = body.subspan(preamble_size)};
 }
@@ -109,8 +120,9 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
   if (!is_key_of_chunk(content_key, header)) {
     throw std::invalid_argument{"content_key does not match header.track_id and header.key_id"};
   }
+  const std::size_t mask_size = (std::bit_width(header.frame_end_mask) + 7) / 8;
   const std::size_t stripe_size =
-      (chunk_overhead + body_size + data_stripe_count - 1) / data_stripe_count;
+      (chunk_overhead + body_size + mask_size + data_stripe_count - 1) / data_stripe_count;
   Bytes chunk(stripe_size * data_stripe_count);
   chunk[0] = header.packing == Packing::zstd ? zstd_format_version : format_version;
   if (header.format == TrackFormat::cmaf) chunk[0] = cmaf_format_version;
@@ -137,6 +149,9 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
   std::uint8_t* body = &chunk[chunk_header_size];
   copy_bytes(payload, copy_bytes(preamble, body));
   apply_keystream(content_key, header.sequence, {body, body_size}, body);
+  for (std::size_t index = 0; index < mask_size; ++index) {
+    body[body_size + index] = static_cast<std::uint8_t>(header.frame_end_mask >> (8 * index));
+  }
 
   const std::size_t signed_size = chunk.size() - chunk_signature_size;
   const Key256 digest = compute_sha256({chunk.data(), signed_size});
@@ -178,7 +193,8 @@ std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
       .is_discontinuity = (flags & discontinuity_flag) != 0,
       .packing = read_packing(bytes),
       .track_id = {read_16(bytes, offsets::track_id)},
-      .media_time = media_time};
+      .media_time = media_time,
+      .frame_end_mask = read_frame_end_mask(sealed_chunk, body_size)};
   if (header.random_access_offset >= switch_point_flag) {
     header.switch_point = *header.random_access_offset - switch_point_flag;
     header.random_access_offset = 0;

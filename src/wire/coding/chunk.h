@@ -3,8 +3,8 @@
 // Layout, big-endian:
 //   version (1), predecessor_age and flags (5 + 3 bits), sequence (8), predecessor (8),
 //   origin_time (8), key_id (4), declared mean and planning rate in kbit/s (4 + 4), track (2),
-//   body size (2), random access offset (4), preamble size (2), body, zero padding,
-//   Ed25519 signature (64).
+//   body size (2), random access offset (4), preamble size (2), body, frame_end_mask (0 to 8,
+//   little-endian), zero padding, Ed25519 signature (64).
 // If the high bit of the random access offset is set, the offset is 0 and the rest is switch_point.
 // If the high bit of the version is set, the two high bytes of origin_time and the high byte of
 // each rate hold media_time instead. The body is the preamble followed by the payload, encrypted
@@ -53,6 +53,8 @@ struct ChunkHeader {
   TrackFormat format = TrackFormat::transport_stream;  // A CMAF chunk has the version 3.
   std::optional<MediaTime>
       media_time;  // Of the newest frame that starts in the chunk or before it.
+  // See PlayedChunk. It is stored without its high zero bytes, where older nodes expect padding.
+  std::uint64_t frame_end_mask = 0;
 };
 
 struct ChunkContent {

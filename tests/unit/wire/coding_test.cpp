@@ -87,6 +87,23 @@ TEST_F(ChunkTest, MediaTimeChangesNoOtherField) {
   }
 }
 
+TEST_F(ChunkTest, FrameEndMaskOccupiesOnlyWhatOlderNodesTakeForPadding) {
+  for (std::size_t size = 0; size < 2 * data_stripe_count; ++size) {
+    const ByteView body = ByteView{payload}.first(size);
+    const Bytes unmarked = seal_chunk(header, preamble, body, content_key, SigningKey{});
+    EXPECT_EQ(parse_chunk_header(unmarked).value().frame_end_mask, 0U);
+    for (const std::uint64_t mask : {0x1ULL, 0x100ULL, 0x8000'0000'0000'0002ULL}) {
+      ChunkHeader marked_header = header;
+      marked_header.frame_end_mask = mask;
+      const Bytes chunk = seal_chunk(marked_header, preamble, body, content_key, SigningKey{});
+      EXPECT_EQ(parse_chunk_header(chunk).value().frame_end_mask, mask);
+      const std::size_t body_end = chunk_header_size + preamble.size() + size;
+      EXPECT_TRUE(
+          std::ranges::equal(ByteView{chunk}.first(body_end), ByteView{unmarked}.first(body_end)));
+    }
+  }
+}
+
 TEST_F(ChunkTest, NeverOverstatesThePredecessorAge) {
   for (const auto& [age, expected_age] :
        {std::pair{-9ms, 0ms}, {7ms, 0ms}, {60ms, 56ms}, {248ms, 248ms}, {5000ms, 248ms}}) {

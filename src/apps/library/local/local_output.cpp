@@ -48,8 +48,9 @@ void LocalOutput::play_chunk(TimePoint now, const PlayedChunk& chunk) {
 }
 
 void LocalOutput::package_chunk(const PlayedChunk& chunk) {
+  const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
   frame_source_.add_chunk(portable::get_monotonic_time(), portable::get_wall_time(),
-                          playback::OwnedChunk(chunk, std::exchange(follows_skip_, false)));
+                          playback::OwnedChunk(chunk, follows_skip));
 }
 
 void LocalOutput::report_skip(SequenceNumber sequence) {

@@ -52,6 +52,10 @@ void DecoderFeed::add_spliced_chunk(const PlayedChunk& chunk) {
   }
   if (chunk.random_access_offset) has_reported_step_ = false;
   add_packets(cursor_.select_bytes(now_, chunk));
+  if (chunk.precedes_skip) {
+    flush_packets();
+    forget_timestamps();
+  }
 }
 
 bool DecoderFeed::continues_timestamps(ByteView packets) const {

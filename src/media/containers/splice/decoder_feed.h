@@ -22,6 +22,7 @@ class DecoderFeed {
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_gap() { splicer_.handle_gap(); }
   // Each of these three delivers all data that precedes its event, so report the event afterwards.
+  // In a ladder, the frame in progress at a skip follows once a later chunk shows that it is whole.
   void handle_skip(SequenceNumber sequence);
   void start_rendition(TrackId track_id);
   void end_stream();

@@ -17,18 +17,23 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
   const bool is_switch = last_chunk_ && last_chunk_->track_id != chunk.track_id;
   const bool follows_loss = follows_gap_ && last_chunk_ &&
                             (is_switch || chunk.sequence != last_chunk_->sequence.get_next());
+  const bool is_interrupted = chunk.is_discontinuity || follows_loss || follows_skip_;
+  ends_with_whole_frame_ |=
+      last_chunk_ && !is_switch && chunk.confirms_frame_end(last_chunk_->sequence);
+  const bool follows_whole_frame = is_interrupted && ends_with_whole_frame_;
   if (is_switch) {
-    end_input(/*ends_at_keyframe=*/!follows_gap_);
+    end_input(/*ends_at_keyframe=*/!follows_gap_ && !follows_skip_);
   } else if (!is_splicing_) {
     // The remapper must know the tables in case another rendition appears.
     Bytes ignored_output;
     for_each_packet(chunk.preamble,
                     [&](ByteView packet) { remapper_.remap_packet(packet, ignored_output); });
-  } else if (chunk.is_discontinuity || follows_loss) {
+  } else if (is_interrupted) {
     end_input(/*ends_at_keyframe=*/false);
   }
   if (chunk.is_discontinuity) streams_.clear();  // Their timestamps may be in another time base.
-  follows_gap_ = false;
+  follows_gap_ = follows_skip_ = false;
+  ends_with_whole_frame_ = chunk.confirms_frame_end(chunk.sequence);
   is_splicing_ = is_splicing_ || is_switch || chunk.can_switch;
   last_chunk_ = {.sequence = chunk.sequence,
                  .delay = chunk.delay,
@@ -38,6 +43,7 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
     has_released_partial_frame_ = true;
     PlayedChunk marked_chunk = chunk;
     marked_chunk.is_discontinuity |= follows_loss;
+    marked_chunk.follows_whole_frame = follows_whole_frame;
     return handle_chunk_(marked_chunk);
   }
 
@@ -57,25 +63,37 @@ bool RenditionSplicer::handle_skip(SequenceNumber sequence) {
   // A chunk of an ended epoch can be reported after later chunks have played.
   if (!last_chunk_ || sequence <= last_chunk_->sequence) return false;
   follows_gap_ = false;
-  if (is_splicing_) end_input(/*ends_at_keyframe=*/false);
+  if (is_splicing_ && ends_with_whole_frame_) end_input(/*ends_at_keyframe=*/false);
+  follows_skip_ = true;
   return true;
 }
 
 void RenditionSplicer::start_rendition(TrackId track_id) {
-  if (is_splicing_)
-    end_input(/*ends_at_keyframe=*/!follows_gap_ && last_chunk_->track_id != track_id);
+  if (!is_splicing_) return;
+  end_input(
+      /*ends_at_keyframe=*/!follows_gap_ && !follows_skip_ && last_chunk_->track_id != track_id);
+}
+
+void RenditionSplicer::end_stream() {
+  if (is_splicing_) end_input(/*ends_at_keyframe=*/false);
+  follows_skip_ = ends_with_whole_frame_ = false;
 }
 
 void RenditionSplicer::flush_packets() {
+  if (is_splicing_ && follows_skip_) end_input(/*ends_at_keyframe=*/false);
   for (auto& [pid, stream] : streams_) stream.splicer->release_packets();
   output_packets();
 }
 
 void RenditionSplicer::end_input(bool ends_at_keyframe) {
   if (std::exchange(has_input_ended_, true)) return;
-  for (auto& [pid, stream] : streams_) stream.splicer->end_input(ends_at_keyframe);
+  for (auto& [pid, stream] : streams_) {
+    if (ends_with_whole_frame_) stream.splicer->end_video_frame();
+    stream.splicer->end_input(ends_at_keyframe);
+  }
   output_packets();
-  follows_whole_frame_ = !std::exchange(has_released_partial_frame_, false);
+  follows_whole_frame_ =
+      !std::exchange(has_released_partial_frame_, false) || ends_with_whole_frame_;
   remapper_.start_input();
   rewriter_.start_input();
 }
@@ -174,6 +192,7 @@ void RenditionSplicer::output_packets() {
   chunk.preamble = preamble;
   chunk.is_discontinuity = std::exchange(is_discontinuity_, false);
   chunk.follows_whole_frame = std::exchange(follows_whole_frame_, false);
+  chunk.precedes_skip = follows_skip_;
   handle_chunk_(chunk);
 }
 

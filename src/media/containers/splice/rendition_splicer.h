@@ -26,7 +26,8 @@ class RenditionSplicer {
   explicit RenditionSplicer(ChunkHandler handle_chunk) : handle_chunk_(std::move(handle_chunk)) {}
 
   void add_chunk(const PlayedChunk& chunk);
-  // Call it before telling the consumer of the skip, because it can output earlier packets.
+  // Call it before telling the consumer of the skip, because it can output earlier packets. If the
+  // held frame may be whole, they wait for the next chunk, and are then marked with precedes_skip.
   // Returns false if the skip does not interrupt the output, because a later chunk has played.
   bool handle_skip(SequenceNumber sequence);
   // For PlayerNotice::gap, with which a rendition that has stopped ends. Unless a skip follows, the
@@ -37,9 +38,7 @@ class RenditionSplicer {
   // Outputs the held packets.
   void flush_packets();
   // Outputs the held packets up to the last whole frame. The next chunk starts another stream.
-  void end_stream() {
-    if (is_splicing_) end_input(/*ends_at_keyframe=*/false);
-  }
+  void end_stream();
 
   [[nodiscard]] bool is_splicing() const { return is_splicing_; }
 
@@ -61,6 +60,8 @@ class RenditionSplicer {
   bool is_splicing_ = false;
   bool has_input_ended_ = false;  // The next input starts at a random access point.
   bool follows_gap_ = false;
+  bool follows_skip_ = false;  // These two concern the end of last_chunk_.
+  bool ends_with_whole_frame_ = false;
   bool has_released_partial_frame_ = false;  // Since the current input started.
   bool omits_video_ = false;       // From a discontinuity to the next random access point.
   bool is_discontinuity_ = false;  // These two are for the next output chunk.

@@ -32,6 +32,8 @@ class StreamSplicer {
   virtual void add_packet(QueuedPacket& packet) = 0;
   // Releases the held packets as they are.
   virtual void release_packets() = 0;
+  // The input so far ends with a whole video frame. end_input must follow.
+  virtual void end_video_frame() {}
   // Releases or drops the held packets. The next packet is of another input. With
   // `ends_at_keyframe`, the input is complete up to a video keyframe.
   virtual void end_input(bool ends_at_keyframe) = 0;

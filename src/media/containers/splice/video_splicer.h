@@ -16,6 +16,7 @@ class VideoSplicer final : public StreamSplicer {
 
   void add_packet(QueuedPacket& packet) override;
   void release_packets() override;
+  void end_video_frame() override { end_frame(finder_.get_stream_size()); }
   void end_input(bool ends_at_keyframe) override;
 
  private:

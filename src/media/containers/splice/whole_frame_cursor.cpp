@@ -50,6 +50,12 @@ void clear_repeated_frame_start(MutableByteView preceding_packets, MutableByteVi
 }  // namespace
 
 ByteView WholeFrameCursor::select_bytes(TimePoint now, const PlayedChunk& chunk) {
+  // There RenditionSplicer has ended the audio after a whole frame.
+  if (chunk.can_switch && chunk.is_discontinuity) audio_filter_.restart_streams();
+  return audio_filter_.filter_packets(select_whole_frames(now, chunk));
+}
+
+ByteView WholeFrameCursor::select_whole_frames(TimePoint now, const PlayedChunk& chunk) {
   is_spliced_ = chunk.can_switch;
   const bool was_waiting = cursor_.is_waiting();
   const std::size_t preamble_offset = held_bytes_.size() + chunk.random_access_offset.value_or(0);
@@ -78,7 +84,7 @@ ByteView WholeFrameCursor::select_bytes(TimePoint now, const PlayedChunk& chunk)
   }
   if (idle_chunk_count_ > max_idle_chunk_count) video_pid_.reset();
   if (!is_holding || !video_pid_ || chunk.can_switch || now >= release_time_) {
-    return take_held_bytes();
+    return release_held_bytes();
   }
   released_bytes_.clear();
   append_bytes(released_bytes_, ByteView(held_bytes_).first(released_size));
@@ -91,6 +97,10 @@ ByteView WholeFrameCursor::handle_timeout(TimePoint now) {
 }
 
 ByteView WholeFrameCursor::take_held_bytes() {
+  return audio_filter_.filter_packets(release_held_bytes());
+}
+
+ByteView WholeFrameCursor::release_held_bytes() {
   release_time_ = infinite_future;
   released_bytes_ = std::exchange(held_bytes_, {});
   return released_bytes_;
@@ -103,6 +113,7 @@ ByteView WholeFrameCursor::stop_holding() {
 
 void WholeFrameCursor::restart_at_random_access() {
   cursor_.restart_at_random_access();
+  audio_filter_.restart_streams();
   held_bytes_.clear();
   video_pid_.reset();
 }

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "base/stream/stream_cursor.h"
+#include "media/containers/splice/audio_start_filter.h"
 
 namespace fogrelay::containers {
 
 // A StreamCursor that holds everything from the start of the latest video PES packet, until the
 // next one starts or the video has stopped. It holds nothing of a ladder, for which
-// RenditionSplicer has done that. Each result is valid until the next call.
+// RenditionSplicer has done that. Its audio starts at a frame. Each result is valid until the next
+// call.
 class WholeFrameCursor {
  public:
   // After this long, the encoder has stopped with the held frame.
@@ -28,7 +30,11 @@ class WholeFrameCursor {
   [[nodiscard]] bool is_waiting() const { return cursor_.is_waiting(); }
 
  private:
+  [[nodiscard]] ByteView select_whole_frames(TimePoint now, const PlayedChunk& chunk);
+  [[nodiscard]] ByteView release_held_bytes();
+
   StreamCursor cursor_;
+  AudioStartFilter audio_filter_;
   Bytes held_bytes_;
   Bytes released_bytes_;
   std::optional<std::uint16_t> video_pid_;

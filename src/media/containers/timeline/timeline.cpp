@@ -141,6 +141,13 @@ void Timeline::restart_at_keyframe() {
   filled_duration_ = 0;
 }
 
+void Timeline::reset_audio() {
+  if (audio_timing_ != AudioTiming::encoder) return;
+  audio_streams_.clear();
+  streams_.audio.clear();
+  tracks_.reset();
+}
+
 // The timeline stays video_stop_timeout behind the audio, so video that resumes is ahead of it.
 void Timeline::fill_video_gap(const AudioStream& stream, std::int64_t audio_pts) {
   while (stream.duration_since_video - filled_duration_ > video_stop_timeout) {

@@ -36,6 +36,9 @@ class Timeline final : public DemuxerOutput {
   void flush_frames();
   // Discards the retained frames. The output continues at the next keyframe, in a new period.
   void restart_at_keyframe();
+  // With AudioTiming::encoder, no later audio depends on the input so far. Call it after
+  // restart_at_keyframe, and then call handle_streams.
+  void reset_audio();
   [[nodiscard]] bool is_intra_refresh() const { return assembler_.is_intra_refresh(); }
 
  private:

@@ -19,10 +19,12 @@ void TsDemuxer::demux_packets(ByteView packets) {
 void TsDemuxer::end_video_frame() {
   constexpr std::array<std::uint8_t, 16> h264_delimiter{0, 0, 0, 1, 0x09, 0xf0};
   constexpr std::array<std::uint8_t, 16> hevc_delimiter{0, 0, 0, 1, 0x46, 0x01, 0x50};
+  constexpr std::array<std::uint8_t, 16> mpeg2_group_start{0, 0, 1, 0xb8};
   for (auto& [pid, stream] : pes_streams_) {
     const Codec codec = stream.description.codec;
-    if (!stream.parser || !has_nal_units(codec)) continue;
-    stream.parser->append_payload(codec == Codec::h264 ? h264_delimiter : hevc_delimiter);
+    if (!stream.parser || stream.description.kind != StreamKind::video) continue;
+    const auto& nal_delimiter = codec == Codec::h264 ? h264_delimiter : hevc_delimiter;
+    stream.parser->append_payload(has_nal_units(codec) ? nal_delimiter : mpeg2_group_start);
     stream.parser->parse_frames();
   }
 }

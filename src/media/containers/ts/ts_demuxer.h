@@ -35,8 +35,7 @@ class TsDemuxer {
                      std::size_t max_audio_stream_count = max_carried_audio_stream_count)
       : output_(&output), max_audio_stream_count_(max_audio_stream_count) {}
   void demux_packets(ByteView packets);
-  // Reports the buffered H.264 or HEVC frame, which the caller knows to be whole. No packet may
-  // follow.
+  // Reports the buffered video frame, which the caller knows to be whole. No packet may follow.
   void end_video_frame();
   [[nodiscard]] const ProgramTracker& get_tracker() const { return tracker_; }
 

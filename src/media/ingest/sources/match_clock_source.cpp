@@ -174,7 +174,7 @@ class MatchClockSource final : public Source {
       draw_frames(match_time);
       for (std::size_t index = 0; index < renditions_.size(); ++index) {
         const Bytes packets = renditions_[index].encode_frame(frame_index);
-        splitter.get_pipeline(index).add_bytes(posix::get_monotonic_time(), sender_name, packets);
+        splitter.get_pipeline(index).add_frames(posix::get_monotonic_time(), sender_name, packets);
       }
     }
   }

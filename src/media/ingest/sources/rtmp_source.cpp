@@ -110,7 +110,7 @@ class RtmpSource final : public Source {
       connection.session.receive_bytes(ByteView(buffer_).first(size));
       const Bytes packets = connection.remuxer.remux_bytes(connection.session.take_flv_bytes());
       if (!packets.empty()) {
-        splitter.add_bytes(now, connection.name, packets);
+        splitter.add_frames(now, connection.name, packets);
       }
       if (!send_reply(connection)) {
         throw std::runtime_error("it does not read the server's replies");

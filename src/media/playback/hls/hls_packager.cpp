@@ -161,7 +161,7 @@ bool HlsPackager::follow_grid(const containers::FrameGroup& group) {
   }
   if (action == SegmentGrid::Action::start_segment) {
     const SegmentStart& segment = grid_->get_segment();
-    playlist_.number_next_segment(segment.index, segment.discontinuity_sequence);
+    playlist_.number_next_segment(segment.index, segment.discontinuity_sequence, segment.name_tag);
     time_shift_ = segment.time_shift;
     wall_time_offset_ = segment.wall_time_offset;
   }

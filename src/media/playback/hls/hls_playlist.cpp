@@ -64,7 +64,8 @@ void HlsPlaylist::start_period(Initializations initializations, std::uint64_t co
   next_initializations_ = std::make_shared<const Initializations>(std::move(initializations));
 }
 
-void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence) {
+void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence,
+                                      std::uint64_t name_tag) {
   // One EXT-X-DISCONTINUITY adds only 1.
   if (segments_.empty() || index != complete_segment_count_ ||
       discontinuity_sequence - segments_.back().discontinuity_sequence > 1) {
@@ -74,6 +75,7 @@ void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discont
   if (std::exchange(is_hint_void_, false))
     part_count_ = std::max(part_count_, index * part_index_stride);
   next_discontinuity_sequence_ = discontinuity_sequence;
+  name_tag_ = name_tag == 0 ? 0 : hashed_index_flag | name_tag;
 }
 
 void HlsPlaylist::end_playlist() {
@@ -93,6 +95,7 @@ void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
                     .languages = next_languages_,
                     .start_time = end_time_,
                     .wall_time = start_wall_time};
+    if (name_tag_ != 0) segment.name_tag = name_tag_;
     segments_.push_back(std::move(segment));
     is_segment_open_ = true;
   }
@@ -108,11 +111,11 @@ void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
                             (frame_interval + millisecond - 1) / millisecond * millisecond);
   }
   last_part_duration_ = part.duration;
-  std::uint64_t index = part_count_++;
+  std::uint64_t index = part_count_++ ^ name_tag_;
   if (is_truncating_) {
-    index =
-        hashed_index_flag | hash_stripe(*part.bytes.at(main_rendition).at(MediaVariant::normal));
-    segments_.back().truncation_tag = segments_.back().truncation_tag.value_or(0) + index;
+    index = hashed_index_flag |
+            (name_tag_ ^ hash_stripe(*part.bytes.at(main_rendition).at(MediaVariant::normal)));
+    segments_.back().name_tag = segments_.back().name_tag.value_or(0) + index;
   }
   segments_.back().parts.push_back({std::move(part), index});
   if (follows_grid_) {
@@ -137,7 +140,7 @@ void HlsPlaylist::end_segment() {
 }
 
 void HlsPlaylist::truncate_segment(const std::function<void()>& add_last_parts) {
-  if (is_segment_open_) segments_.back().truncation_tag = segments_.back().parts.size();
+  if (is_segment_open_) segments_.back().name_tag = name_tag_ + segments_.back().parts.size();
   is_truncating_ = true;
   add_last_parts();
   is_truncating_ = false;
@@ -204,7 +207,7 @@ std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
   }
   if (has_ended_) return text + "#EXT-X-ENDLIST\n";
   return text + fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}part/{}.m4s\"\n", uri_prefix,
-                            part_count_);
+                            part_count_ ^ name_tag_);
 }
 
 // A comment with one time for each listed part. Dates follow a slow encoder only in steps, so the
@@ -238,7 +241,9 @@ bool HlsPlaylist::is_outside_window(const Segment& segment) const {
 }
 
 bool HlsPlaylist::is_part_expected(std::uint64_t part_index) const {
-  return !has_ended_ && part_index - part_count_ <= (follows_grid_ ? part_index_stride : 0);
+  const std::uint64_t distance =
+      std::min(part_index - part_count_, (part_index ^ name_tag_) - part_count_);
+  return !has_ended_ && distance <= (follows_grid_ ? part_index_stride : 0);
 }
 
 bool HlsPlaylist::is_segment_expected(std::uint64_t segment_index) const {
@@ -256,10 +261,10 @@ void HlsPlaylist::format_segment(std::string& text, const Segment& segment,
     }
   }
   if (segment.index < complete_segment_count_) {
-    text += fmt::format("#EXTINF:{:.5f},\n{}segment/{}{}.m4s\n",
-                        ticks_to_seconds(segment.end_time - segment.start_time), uri_prefix,
-                        segment.index,
-                        segment.truncation_tag ? fmt::format("_{}", *segment.truncation_tag) : "");
+    text +=
+        fmt::format("#EXTINF:{:.5f},\n{}segment/{}{}.m4s\n",
+                    ticks_to_seconds(segment.end_time - segment.start_time), uri_prefix,
+                    segment.index, segment.name_tag ? fmt::format("_{}", *segment.name_tag) : "");
   }
 }
 
@@ -322,10 +327,10 @@ std::vector<http::SharedBytes> HlsPlaylist::find_initialization(const RenditionN
 
 std::vector<http::SharedBytes> HlsPlaylist::find_segment(
     const RenditionName& rendition, std::uint64_t segment_index, MediaVariant variant,
-    std::optional<std::uint64_t> truncation_tag) const {
+    std::optional<std::uint64_t> name_tag) const {
   const auto segment = std::ranges::find(segments_, segment_index, &Segment::index);
   if (segment == segments_.end() || segment_index >= complete_segment_count_ ||
-      segment->truncation_tag != truncation_tag) {
+      segment->name_tag != name_tag) {
     return {};
   }
   std::vector<http::SharedBytes> blocks;

@@ -74,7 +74,9 @@ class HlsPlaylist {
   void truncate_segment(const std::function<void()>& add_last_parts);
   // If a number does not continue the playlist, the earlier segments are no longer listed. Call it
   // between segments, after any start_period(). `index` must exceed that of the last segment.
-  void number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence);
+  // With a `name_tag`, the segment is segment/<index>_<tag>.m4s, and its parts have the tag too.
+  void number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence,
+                           std::uint64_t name_tag = 0);
   void end_playlist();
 
   // True if the latest complete segment, and any later one, has `rendition`.
@@ -114,7 +116,7 @@ class HlsPlaylist {
       const RenditionName& rendition, std::uint64_t period_index) const;
   [[nodiscard]] std::vector<http::SharedBytes> find_segment(
       const RenditionName& rendition, std::uint64_t segment_index, MediaVariant variant,
-      std::optional<std::uint64_t> truncation_tag = std::nullopt) const;
+      std::optional<std::uint64_t> name_tag = std::nullopt) const;
   [[nodiscard]] std::vector<http::SharedBytes> find_part(const RenditionName& rendition,
                                                          std::uint64_t part_index,
                                                          MediaVariant variant) const;
@@ -141,7 +143,7 @@ class HlsPlaylist {
     std::vector<Part> parts;
     // The end of the playlist from which it is no longer available. Set once it is unlisted.
     std::optional<std::int64_t> expiry_time;
-    std::optional<std::uint64_t> truncation_tag;  // Identifies the parts of a truncated segment.
+    std::optional<std::uint64_t> name_tag;  // Set if other playlists can have other media.
   };
 
   [[nodiscard]] bool can_extend_segment(std::int64_t duration_ticks) const;
@@ -161,6 +163,7 @@ class HlsPlaylist {
   std::uint64_t first_listed_index_ = 0;
   std::uint64_t next_discontinuity_sequence_ = 0;
   std::uint64_t part_count_ = 0;
+  std::uint64_t name_tag_ = 0;  // Of the latest numbered segment. Part indices are XORed with it.
   std::int64_t end_time_ = 0;
   std::int64_t complete_end_time_ = 0;  // Of the last complete segment.
   std::int64_t target_duration_ = 2;

@@ -25,8 +25,7 @@ std::optional<std::uint64_t> parse_index(std::string_view text, std::string_view
 }
 
 // Parses "segment/<index>_<tag>.m4s".
-std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_truncated_segment(
-    std::string_view name) {
+std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_tagged_segment(std::string_view name) {
   const std::size_t offset = std::min(name.find('_'), name.size());
   const auto index = parse_index(name.substr(0, offset), "segment/");
   const auto tag = parse_index(name.substr(offset), "_", ".m4s");
@@ -109,9 +108,9 @@ void HlsService::handle_media_request(TimePoint now, std::string_view path,
       }
       return create_media_response(playlist_.find_segment(rendition, *segment_index, variant));
     });
-  } else if (const auto truncated = parse_truncated_segment(name)) {
+  } else if (const auto tagged = parse_tagged_segment(name)) {
     responder->send(create_media_response(
-        playlist_.find_segment(rendition, truncated->first, variant, truncated->second)));
+        playlist_.find_segment(rendition, tagged->first, variant, tagged->second)));
   } else {
     const auto period_index = parse_index(name, "init/", ".mp4");
     responder->send(
@@ -181,8 +180,8 @@ Variant HlsService::get_variant(std::string uri_prefix) const {
   return {statistics, &packager_.get_presentation(), std::move(uri_prefix)};
 }
 
-void HlsService::truncate_segment() {
-  playlist_.truncate_segment([this] { source_.handle_timeout(infinite_future); });
+void HlsService::truncate_segment(bool ends_with_whole_frame) {
+  playlist_.truncate_segment([&] { source_.end_input(ends_with_whole_frame); });
   ladder_.grid->truncate_segment();
 }
 

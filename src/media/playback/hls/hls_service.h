@@ -51,7 +51,7 @@ class HlsService {
   void reject_blocked_requests(const http::HttpResponse& response);
   // Publishes the retained frames and ends the segment, which another packager may continue.
   // Requires a grid. Frames can follow only in a new period.
-  void truncate_segment();
+  void truncate_segment(bool ends_with_whole_frame = false);
   // Truncates the segment first. No frame may follow.
   void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.

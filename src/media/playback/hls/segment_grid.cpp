@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/byte_writer.h"
+#include "wire/coding/chunk.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -12,6 +15,8 @@ constexpr std::size_t max_splice_point_count = 256;
 // clock. It differs from the arrival that the origin measured by at most these.
 constexpr Duration max_capture_lead = 300ms;
 constexpr Duration max_capture_lag = 2s;
+// The restart interval and pre-roll of ReproducibleTranscoder, and the window of AudioGrid.
+constexpr Duration audio_dependency_duration = 9s;
 
 }  // namespace
 
@@ -42,7 +47,19 @@ void SegmentGrid::truncate_segment() {
   is_truncated_ = true;
 }
 
+void SegmentGrid::tag_segments(SequenceNumber previous_sequence, SequenceNumber next_sequence) {
+  Bytes losses;
+  for (const std::uint64_t value : {name_tag_, previous_sequence.value, next_sequence.value}) {
+    append_bytes(losses, to_big_endian(value));
+  }
+  name_tag_ = hash_stripe(losses) | 1;
+  tag_end_dts_.reset();
+}
+
 SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) {
+  tag_end_dts_ =
+      tag_end_dts_.value_or(group.video.dts + containers::to_ticks(audio_dependency_duration));
+  if (group.video.dts >= *tag_end_dts_) stop_tagging();
   const std::optional<KeyframePosition> position =
       group.video.is_keyframe ? locate_keyframe(group) : std::nullopt;
   if (position && (!is_segment_open_ || position->period != period_ ||
@@ -54,6 +71,7 @@ SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) 
     return is_segment_open_ && !is_segment_hidden_ ? Action::extend_segment : Action::discard_frame;
   }
   segment_dts_ = group.video.dts;
+  if (is_segment_open_) segment_->name_tag = group.audio.empty() ? 0 : name_tag_;
   return is_segment_open_ && !is_segment_hidden_ ? Action::start_segment : Action::discard_frame;
 }
 

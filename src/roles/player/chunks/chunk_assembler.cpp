@@ -495,7 +495,8 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                    .delay = delay,
                    .fog_bytes = fog_size,
                    .edge_bytes = size - fog_size,
-                   .format = header.format});
+                   .format = header.format,
+                   .frame_end_mask = header.frame_end_mask});
   record_ready_chunk(now, chunk);
   return true;
 }

@@ -1,6 +1,5 @@
 #include "apps/wasm_player/page_output.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/media/containers/ts_builder.h"
@@ -45,10 +44,14 @@ class PageOutputTest : public testing::Test {
       output.play_chunk(
           {.sequence = SequenceNumber::from_parts(2, index),
            .payload = payload,
-           .random_access_offset = index % 100 == 0 ? std::optional(0U) : std::nullopt});
+           .random_access_offset = index % 100 == 0 ? std::optional(0U) : std::nullopt,
+           .can_switch = can_switch,
+           .frame_end_mask = frame_end_mask});
     }
   }
 
+  bool can_switch = false;
+  std::uint64_t frame_end_mask = ~std::uint64_t{1};  // The next frame has confirmed each end.
   containers::TsBuilder builder;
   PageOutput output{std::span<const std::string>{}};
 };
@@ -60,13 +63,32 @@ TEST_F(PageOutputTest, ALateSkipReportLosesNoFrame) {
   for (std::uint8_t index = 0; index <= 100; ++index) ASSERT_TRUE(has_frame(index)) << int{index};
 }
 
-// See journal/bugs/wrong-frames-in-unusual-streams.md.
-TEST_F(PageOutputTest, OpenBugAWholeFrameThatEndsTheChunkBeforeASkipIsShown) {
+TEST_F(PageOutputTest, AWholeFrameThatEndsTheChunkBeforeASkipIsShown) {
   play_frames(0, 49);
   output.report_skip(SequenceNumber::from_parts(2, 50), SkipReason::deadline);
   play_frames(51, 150);
   ASSERT_TRUE(has_frame(48));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_frame(49)), "has_frame");
+  EXPECT_TRUE(has_frame(49));
+}
+
+TEST_F(PageOutputTest, AWholeFrameThatEndsTheChunkBeforeASkipIsShownInALadder) {
+  can_switch = true;
+  play_frames(0, 49);
+  output.report_skip(SequenceNumber::from_parts(2, 50), SkipReason::deadline);
+  play_frames(51, 150);
+  EXPECT_TRUE(has_frame(49));
+  EXPECT_FALSE(has_frame(51));
+  EXPECT_TRUE(has_frame(100));
+}
+
+TEST_F(PageOutputTest, AFrameWhoseEndNoChunkConfirmsIsOmittedBeforeASkip) {
+  play_frames(0, 9);
+  for (std::uint32_t index = 10; index < 73; ++index) {  // The mask covers 62 skipped chunks.
+    output.report_skip(SequenceNumber::from_parts(2, index), SkipReason::deadline);
+  }
+  play_frames(73, 150);
+  EXPECT_TRUE(has_frame(8));
+  EXPECT_FALSE(has_frame(9));
 }
 
 TEST_F(PageOutputTest, CmafStreamIsAnError) {

@@ -1,6 +1,5 @@
 #include "media/containers/splice/decoder_feed.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/media/containers/ts_builder.h"
@@ -26,7 +25,8 @@ class DecoderFeedTest : public testing::Test {
                           .preamble = preamble,
                           .is_discontinuity = std::exchange(is_discontinuity, false),
                           .track_id = track_id,
-                          .can_switch = can_switch});
+                          .can_switch = can_switch,
+                          .frame_end_mask = frame_end_mask});
     }
   }
   void start_rendition(std::uint16_t id) {
@@ -55,6 +55,7 @@ class DecoderFeedTest : public testing::Test {
   SequenceNumber sequence;
   TrackId track_id;
   bool can_switch = false;
+  std::uint64_t frame_end_mask = 0;
   bool is_discontinuity = false;
   std::string calls;
   Bytes output;
@@ -74,13 +75,35 @@ TEST_F(DecoderFeedTest, RenditionCallbackSeparatesTheRenditionsAndAStoppedOneIsA
   EXPECT_EQ(calls, "rendition 0 1 2 rendition 3 4 rendition discontinuity 25 ");
 }
 
-// See journal/bugs/wrong-frames-in-unusual-streams.md.
-TEST_F(DecoderFeedTest, OpenBugAStoppedRenditionDeliversItsLastWholeFrame) {
+TEST_F(DecoderFeedTest, AStoppedRenditionDeliversItsLastWholeFrame) {
   can_switch = true;
+  frame_end_mask = 1;
   add_frames({0, 1, 2}, true);
   feed.handle_gap();
   start_rendition(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, "0 1 2 rendition "), "0 1 rendition");
+  EXPECT_EQ(calls, "0 1 2 rendition ");
+}
+
+TEST_F(DecoderFeedTest, AStoppedRenditionOmitsALastFrameThatTheOriginHasNotConfirmed) {
+  can_switch = true;
+  frame_end_mask = 0b110;
+  add_frames({0, 1, 2}, true);
+  feed.handle_gap();
+  start_rendition(1);
+  add_frames({3}, true);  // Its mask concerns another track.
+  EXPECT_EQ(calls, "0 1 rendition discontinuity ");
+}
+
+TEST_F(DecoderFeedTest, TheFrameBeforeASkipInALadderFollowsOnlyIfALaterChunkConfirmsIt) {
+  can_switch = true;
+  add_frames({0, 1, 2}, true);
+  for (const auto& [mask, index] : {std::pair{0b100, 100}, std::pair{0b1010, 200}}) {
+    sequence = sequence.get_next();
+    feed.handle_skip(sequence);
+    frame_end_mask = mask;
+    add_frames({index, index + 1, index + 2}, true);
+  }
+  EXPECT_EQ(calls, "0 1 2 100 101 200 201 ");
 }
 
 TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinuity) {

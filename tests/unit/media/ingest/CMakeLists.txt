@@ -1,1 +1,1 @@
-target_link_libraries(ingest_tests PRIVATE fogrelay_wire)
+target_link_libraries(ingest_tests PRIVATE fogrelay_origin fogrelay_wire)
