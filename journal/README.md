@@ -115,6 +115,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## Playback and the CDN
 
+- [frame-ends](frame-ends.md): Later chunks confirm that the last frame before a loss is whole.
+- [audio-start](audio-start.md): Starting the audio of MPEG-TS output at a frame, without delaying aligned audio.
 - [frame-timeline](frame-timeline.md): Turning transport packets into one continuous timeline of frames.
 - [page-fragments](page-fragments.md): Playing one MP4 fragment per frame in the page.
 - [browser-playback](browser-playback.md): The first page, with mpegts.js and HLS. *Replaced in part* by [page-fragments](page-fragments.md).
@@ -625,7 +627,7 @@ model testers and a code review made at that commit.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
 - [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue skips although its line carries the stream. *Open.*
-- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame can be omitted before a loss, and unaligned audio can start inside a frame. *Open.*
+- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame was omitted before a loss, and unaligned audio started inside a frame.
 
 ### Page and packager
 
