@@ -74,7 +74,7 @@ record, in a test on real processes. It now saves at the next tick.
 ## What remains
 
 The goal was that at most 35 files name match state. A search of `src/` without `testing` for
-`match_serial|MatchId|ended_streams|end.match|match_end|MatchBreak` finds 64 in 0.3.0, and about 75 now. The index removed the files that inferred a
-match, but its readers name one too, as do the signed controls, receipts and leases. `ended_streams` still duplicates the parity of the serial.
+`match_serial|MatchId|ended_streams|end.match|match_end|MatchBreak` finds 64 in 0.3.0, and found 77 after this change. The index removed the files that inferred a
+match, but its readers name one too, as do the signed controls, receipts and leases. [match-table](match-table.md) continues this.
 
 `fetch` keeps its rules for an origin that cannot lead. Requiring a committed record would refuse it on a full disk or without etcd, when it is needed most.
