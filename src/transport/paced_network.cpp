@@ -28,6 +28,7 @@ bool is_handshake_reply(ByteView header, ByteView payload) {
          has_packet_type(header, PacketType::reset) ||
          has_packet_type(header, PacketType::denial) ||
          has_packet_type(header, PacketType::path_challenge) ||
+         has_packet_type(header, PacketType::index_reply) ||
          has_packet_type(header, PacketType::version_1_cookie) ||
          has_packet_type(header, PacketType::version_1_denial);
 }

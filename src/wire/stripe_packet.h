@@ -40,6 +40,8 @@ enum class PacketType : std::uint8_t {
   gossip = 0x64,
   stream_report = 0x65,
   priority_sealed = 0x66,  // As `sealed`, from a fog node to a scheduler, which reads these first.
+  index_query = 0x67,
+  index_reply = 0x68,
   // Used only to refuse a node of the previous protocol version.
   version_1_hello = 0x10,
   version_1_cookie = 0x11,

@@ -5,6 +5,7 @@
 #include "wire/channel_credential.h"
 #include "wire/coding/chunk.h"
 #include "wire/credentials.h"
+#include "wire/index_query.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fogrelay;
@@ -33,6 +34,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   (void)parse_address(to_string_view(bytes));
   (void)parse_host_port(to_string_view(bytes));
   (void)parse_path_probe_reply(bytes);
+  (void)answer_index_query({}, bytes);
+  (void)parse_index_reply(bytes);
   (void)parse_fog_token(to_string_view(bytes));
   (void)open_lease({}, bytes);
   return 0;

@@ -119,7 +119,8 @@ std::size_t read_send_thread_count(const config_file::ConfigTable& table,
 // too, and never the messages of open channels, such as heartbeats.
 Duration get_backlog_tolerance(ByteView datagram) {
   if (has_packet_type(datagram, PacketType::hello) ||
-      has_packet_type(datagram, PacketType::site_probe)) {
+      has_packet_type(datagram, PacketType::site_probe) ||
+      has_packet_type(datagram, PacketType::index_query)) {
     return 30ms;
   }
   // Dropping a browser's later flights would waste the work that its hello has cost.
