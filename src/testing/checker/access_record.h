@@ -81,13 +81,36 @@ struct FogNodeUse {
   }
 };
 
-// Only a run with commands has key and fog node entries.
+// An edge or a player received a span record of the stream index.
+struct SpanReceipt {
+  NodeIndex node = 0;
+  RunTime time{};
+  TrackId track;
+  SequenceNumber id;  // These four are fields of the IndexRecord.
+  SequenceNumber previous_id;
+  SequenceNumber first_sequence;
+  std::uint32_t match_serial = 0;
+
+  auto operator<=>(const SpanReceipt&) const = default;
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.node);
+    visit(2, self.time);
+    visit(3, self.track);
+    visit(4, self.id);
+    visit(5, self.previous_id);
+    visit(6, self.first_sequence);
+    visit(7, self.match_serial);
+  }
+};
+
+// Only a run with commands has key, fog node and span entries.
 struct AccessRecord {
   std::vector<ControlReceipt> receipts;
   std::vector<DiskLoss> disk_losses;
   std::vector<KeyUse> key_uses;
   std::vector<KeyGrant> key_grants;
   std::vector<FogNodeUse> fog_node_uses;
+  std::vector<SpanReceipt> span_receipts;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.receipts);
@@ -95,6 +118,7 @@ struct AccessRecord {
     visit(3, self.key_uses);
     visit(4, self.key_grants);
     visit(5, self.fog_node_uses);
+    visit(6, self.span_receipts);
   }
 };
 

@@ -9,7 +9,8 @@
 #include "testing/checker/run_checks.h"
 #include "testing/checker/service_recorder.h"
 #include "testing/checker/supply.h"
-#include "wire/index_record.h"
+#include "wire/index_query.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -29,6 +30,7 @@ class EdgeRecorder final : public GrantRecorder {
   void record_send(RunTime now, std::optional<NodeIndex> destination, ByteView header,
                    std::size_t wire_size) override {
     SenderRecorder::record_send(now, destination, header, wire_size);
+    if (const auto update = parse_index_reply(header)) record_predecessors(now, *update);
     const auto stripe = read_stripe_header(header);
     const bool is_direct_stripe =
         stripe && destination && record_stripe(now, *destination, *stripe, wire_size);
@@ -56,14 +58,19 @@ class EdgeRecorder final : public GrantRecorder {
     shard_.record.timing.add_arrival(now, RelayPhase::reached_edge, track_id, sequence);
   }
 
-  void record_message(RunTime now, Direction /*direction*/, const Address& peer,
+  void record_message(RunTime now, Direction direction, const Address& peer,
                       ByteView plaintext) override {
+    const std::optional<NodeIndex> index = shard_.description.find_node(peer);
+    if (!index) return;
+    // An origin's messages have another schema.
+    if (shard_.description.nodes[*index].role == Role::origin) {
+      if (direction == Direction::received) record_origin_message(now, plaintext);
+      return;
+    }
     const auto message =
         decode_selected_message<PlayerUpdate, EdgeStatus, FeedStatus, RepairRequest, RepairRefusal,
                                 TrackSwitch>(plaintext);
-    const std::optional<NodeIndex> index = shard_.description.find_node(peer);
-    // An origin's messages have another schema.
-    if (!message || !index || shard_.description.nodes[*index].role == Role::origin) return;
+    if (!message) return;
     std::visit([&](const auto& content) { handle_message(now, *index, peer, content); }, *message);
     check_grants(now);
   }
@@ -101,6 +108,21 @@ class EdgeRecorder final : public GrantRecorder {
     std::optional<std::size_t> queue_period_index;  // While it waits.
   };
 
+  void record_origin_message(RunTime now, ByteView plaintext) {
+    if (shard_.description.commands.empty()) return;
+    const std::optional<OriginMessage> message = decode_origin_message(plaintext);
+    const auto* update = message ? std::get_if<IndexUpdate>(&*message) : nullptr;
+    if (update != nullptr) shard_.record_span_receipts(now, node_, update->signed_records);
+  }
+
+  void record_predecessors(RunTime now, const IndexUpdate& update) {
+    for (const Bytes& signed_bytes : update.signed_records) {
+      const std::optional<SignedRecord> record = wire::parse_record(signed_bytes);
+      if (record && record->predecessor.is_set())
+        record_announcement(now, record->track_id, record->predecessor);
+    }
+  }
+
   void handle_message(RunTime /*now*/, NodeIndex /*peer*/, const Address& /*address*/,
                       const auto& /*message*/) {}
 
@@ -133,13 +155,7 @@ class EdgeRecorder final : public GrantRecorder {
   void handle_message(RunTime now, NodeIndex index, const Address& address,
                       const EdgeStatus& status) {
     record_latest_sequence(now, status.track_id, status.latest_sequence);
-    for (const IndexUpdate& update : status.index_updates) {
-      for (const Bytes& signed_bytes : update.signed_records) {
-        const std::optional<SignedRecord> record = wire::parse_record(signed_bytes);
-        if (record && record->predecessor.is_set())
-          record_announcement(now, record->track_id, record->predecessor);
-      }
-    }
+    for (const IndexUpdate& update : status.index_updates) record_predecessors(now, update);
     auto& repairs = tracks_[status.track_id].repairs;
     repairs.erase(repairs.begin(), repairs.lower_bound({status.expired_sequence.get_next(), 0}));
     Player& player = players_[index];

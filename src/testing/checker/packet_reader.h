@@ -5,6 +5,7 @@
 
 #include "wire/channel_packet.h"
 #include "wire/denial.h"
+#include "wire/index_query.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::checker {

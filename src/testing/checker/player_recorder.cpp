@@ -107,6 +107,8 @@ class PlayerRecorder final : public SenderRecorder {
     if (!process_) return;
     const std::optional<StripeHeader> stripe = read_stripe_header(datagram);
     if (stripe) record_stripe(now, source, *stripe, get_stripe_part(datagram));
+    if (const auto update = parse_index_reply(datagram))
+      shard_.record_span_receipts(now, node_, update->signed_records);
     if (!(stripe || is_channel_packet(datagram)) || !is_edge(source)) return;
     const bool is_handshake = is_handshake_packet(datagram);
     trace_event(
@@ -557,6 +559,8 @@ class PlayerRecorder final : public SenderRecorder {
                                           status.direct_mask & contacts.get_requested_mask(edge));
     }
     record_latest_sequence(now, edge, status);
+    for (const IndexUpdate& update : status.index_updates)
+      shard_.record_span_receipts(now, node_, update.signed_records);
     if (status.is_admitted && !process_->session.admission_time) {
       process_->session.start_track =
           std::min(status.track_id, shard_.description.get_lowest_track());
@@ -617,6 +621,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionStatus& status) {
     process_->supply.add_subscription_status(now, fog, status);
+    shard_.record_span_receipts(now, node_, status.index_records);
   }
 
   void check_rejection(RunTime now, const EdgeStatus& status) {

@@ -263,6 +263,7 @@ struct Record {
   std::vector<EdgeLoad> edge_loads;
   std::vector<NodeIndex> evicted_players;  // With duplicates.
   std::vector<PacketLoss> losses;
+  std::vector<PacketLoss> index_losses;  // Of index queries and replies, which use no channel.
   std::vector<Withdrawal> withdrawals;
   std::vector<Acceptance> acceptances;
   std::vector<QueuePeriod> queue_periods;
@@ -299,6 +300,7 @@ struct Record {
     visit(20, self.input_outages);
     visit(21, self.access);
     visit(23, self.timing);
+    visit(24, self.index_losses);
   }
 };
 

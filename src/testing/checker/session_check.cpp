@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "testing/checker/control_history.h"
 #include "testing/checker/fit_model.h"
+#include "testing/checker/index_evidence.h"
 #include "testing/checker/loss_evidence.h"
 #include "testing/checker/skip_check.h"
 #include "testing/checker/supply.h"
@@ -31,6 +33,13 @@ class SessionChecker {
         record_(record),
         controls_(description, record) {
     results_.overdue_counts.resize(record.seconds.size());
+    if (description.commands.empty()) return;
+    for (const Acceptance& entry : record.acceptances) {
+      if (description.nodes[entry.server].role != Role::edge) continue;
+      RunTime& time =
+          acceptance_times_.try_emplace({entry.player, entry.player_id}, never).first->second;
+      time = std::min(time, entry.time);
+    }
   }
 
   SessionResults check_sessions() {
@@ -269,7 +278,7 @@ class SessionChecker {
         return false;
     }
     for (const ControlPeriod& period : controls_.list_periods({ControlKind::end_match})) {
-      const RunTime admission_time = session.admission_time.value_or(never);
+      const RunTime admission_time = get_acceptance_time(session);
       // An edge that has missed both commands still admits to the earlier match.
       const bool is_in_later_match =
           admission_time > period.undo_time &&
@@ -282,6 +291,13 @@ class SessionChecker {
       }
     }
     return true;
+  }
+
+  // When an edge first admitted the player. The status may reach it only in a later match.
+  [[nodiscard]] RunTime get_acceptance_time(const SessionRecord& session) const {
+    const RunTime time = session.admission_time.value_or(never);
+    const auto entry = acceptance_times_.find({session.node, session.player_id});
+    return entry == acceptance_times_.end() ? time : std::min(time, entry->second);
   }
 
   // A match ends where the leader applies end-match, which may be after the operator's start-match.
@@ -401,6 +417,18 @@ class SessionChecker {
                                                 {last.span.start, next.span.start});
   }
 
+  // True if the player has reported the end of its match, and its process could not learn that
+  // `chunk` precedes that end.
+  [[nodiscard]] bool is_match_end_unknown(const SessionRecord& session,
+                                          const CatalogChunk& chunk) const {
+    if (session.end_cause != SessionEnd::match_end || chunk.sequence <= session.named_sequence)
+      return false;
+    const std::span<const SessionRecord> sessions = list_process_sessions(session);
+    return !is_match_end_available(description_, record_, session,
+                                   {sessions.front().join_time, sessions.back().end_time},
+                                   sessions.back().packets, segment_->track, chunk.sequence);
+  }
+
   // The player released a later chunk or ended the session, after `range_count` played ranges.
   void check_omitted_chunk(const SessionRecord& session, const CatalogChunk& chunk,
                            std::size_t range_count, bool precedes_release) {
@@ -409,7 +437,8 @@ class SessionChecker {
         std::ranges::any_of(record_.origin_outages,
                             [&](const OriginOutage& entry) { return entry.outage.end > chunk.t0; });
     if (std::ranges::binary_search(segment_->reported_gaps, range_count) &&
-        ((!chunk.is_known_to_edges && has_origin_failed) || has_resumed_after_switch(chunk))) {
+        ((!chunk.is_known_to_edges && has_origin_failed) || has_resumed_after_switch(chunk) ||
+         (!precedes_release && is_match_end_unknown(session, chunk)))) {
       ++record_.excuses.unheard_chunk_count;
     } else {
       const char* end_detail = session.end_cause == SessionEnd::match_end
@@ -464,6 +493,8 @@ class SessionChecker {
   const ChunkCatalogs& catalogs_;
   Record& record_;
   ControlHistory controls_;
+  std::map<std::pair<NodeIndex, std::uint64_t>, RunTime>
+      acceptance_times_;  // By node and player id.
   SessionResults results_;
   const Segment* segment_ = nullptr;  // The one being checked.
   Duration gap_{};                    // Skipped since the session's last played chunk.

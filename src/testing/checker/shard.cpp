@@ -7,6 +7,7 @@
 #include "testing/checker/control_history.h"
 #include "testing/checker/payload.h"
 #include "testing/checker/supply.h"
+#include "wire/index_record.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -91,6 +92,17 @@ void Shard::check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::
 void Shard::record_fog_node_use(RunTime now, NodeIndex server, NodeIndex fog) {
   if (has_command(description, {ControlKind::revoke_nodes, {fog}}, now)) {
     record.access.fog_node_uses.push_back({now, server, fog});
+  }
+}
+
+void Shard::record_span_receipts(RunTime now, NodeIndex node,
+                                 const std::vector<Bytes>& signed_records) {
+  if (description.commands.empty()) return;
+  for (const Bytes& signed_bytes : signed_records) {
+    const std::optional<SignedRecord> span = wire::parse_record(signed_bytes);
+    if (!span || span->kind != ChainKind::span) continue;
+    record.access.span_receipts.push_back({node, now, span->track_id, span->id, span->previous_id,
+                                           span->first_sequence, span->match.serial});
   }
 }
 

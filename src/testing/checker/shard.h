@@ -42,6 +42,8 @@ class Shard {
   void check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::string_view rule);
   // `server` feeds or assigns `fog`.
   void record_fog_node_use(RunTime now, NodeIndex server, NodeIndex fog);
+  // `node` has received `signed_records` of the stream index.
+  void record_span_receipts(RunTime now, NodeIndex node, const std::vector<Bytes>& signed_records);
 
   const RunDescription& description;
   std::vector<Peer> peers;  // By node. Unlike description.nodes, it stays in the cache.

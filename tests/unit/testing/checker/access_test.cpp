@@ -1,5 +1,7 @@
 // The rules for access and for match ends.
 #include "scripted_run.h"
+#include "wire/index_query.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -127,6 +129,113 @@ TEST_F(AccessTest, LateSkipMustHaveBeenRequested) {
   report_notice(7s, PlayerNotice::ended);
   skip_chunks_late(7500ms, 45, 49);
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"no_edge_asked", 4}}));
+}
+
+// The player reports a gap and the end of its match, whose chunks 45 to 48 it has not heard of.
+class UnknownMatchEndTest : public AccessTest {
+ protected:
+  void SetUp() override {
+    AccessTest::SetUp();
+    execute_command({5s, end_match});
+    send_packet(player, 6s, edge);
+    report_notice(6s, PlayerNotice::gap);
+    report_notice(8s, PlayerNotice::ended);
+  }
+  // The span of the match, and that of the break.
+  static IndexUpdate make_index_update() {
+    const SigningKey key = derive_signing_key({});
+    const IndexRecord match{.id = get_sequence(1), .first_sequence = get_sequence(0)};
+    const IndexRecord end{.id = get_sequence(2),
+                          .previous_id = match.id,
+                          .first_sequence = get_sequence(49),
+                          .predecessor = get_sequence(48),
+                          .match = {.serial = 1}};
+    return {.signed_records = {sign_record(end, key).signed_bytes,
+                               sign_record(match, key).signed_bytes}};
+  }
+  void deliver_records(NodeIndex node, RunTime now) {
+    get_node(node).record_message(now, Direction::received, get_address(origin),
+                                  encode_origin_message(make_index_update()));
+  }
+  static inline const RuleCounts unlogged_skips{{"skip_not_logged", 4}};
+};
+
+TEST_F(UnknownMatchEndTest, GapIsTheLogIfNoEdgeHadTheRecordInTime) {
+  deliver_records(edge, 11s);
+  EXPECT_THAT(finish_at(16s), IsEmpty());
+}
+
+TEST_F(UnknownMatchEndTest, PlayerMustFetchTheRecordFromAnEdgeThatHasIt) {
+  deliver_records(edge, 11s);
+  EXPECT_EQ(finish_at(17s), unlogged_skips);
+}
+
+TEST_F(UnknownMatchEndTest, LostQueryExcusesOnlyItsOwnPeriod) {
+  deliver_records(edge, 11s);
+  lose_packet(player, 12s, edge, PacketType::index_query);
+  EXPECT_EQ(finish_at(21s), unlogged_skips);
+}
+
+TEST_F(UnknownMatchEndTest, GapIsTheLogIfQueriesAreLost) {
+  deliver_records(edge, 11s);
+  lose_packet(player, 12s, edge, PacketType::index_query);
+  EXPECT_THAT(finish_at(20s), IsEmpty());
+}
+
+TEST_F(UnknownMatchEndTest, GapIsTheLogIfTheEdgeWithTheRecordIsUnreachable) {
+  description.nodes[edge].outages.push_back(
+      {.start = 13s, .end = never, .kind = OutageKind::crash});
+  deliver_records(edge, 11s);
+  EXPECT_THAT(finish_at(21s), IsEmpty());
+}
+
+TEST_F(UnknownMatchEndTest, PlayerThatReceivesTheRecordMustLogTheChunks) {
+  trace_message(player, 11s, Direction::received, edge,
+                EdgeStatus{.index_updates = {make_index_update()}});
+  EXPECT_EQ(finish_at(12100ms), unlogged_skips);
+}
+
+TEST_F(AccessTest, UnknownEndOfAMatchNeedsAGapNotice) {
+  execute_command({5s, end_match});
+  report_notice(8s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(9s), (RuleCounts{{"skip_not_logged", 4}}));
+}
+
+TEST_F(AccessTest, GapDoesNotReplaceTheSkipsOfNamedChunksAtTheEndOfAMatch) {
+  execute_command({5s, end_match});
+  trace_message(player, 4900ms, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .latest_sequence = get_sequence(46)});
+  report_notice(6s, PlayerNotice::gap);
+  report_notice(8s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(9s), (RuleCounts{{"skip_not_logged", 2}}));
+}
+
+// The second player's admission arrives after a break from 5 s to 5.2 s.
+class DelayedAdmissionTest : public AccessTest {
+ protected:
+  RuleCounts run_join(RunTime acceptance_time) {
+    execute_command({5s, end_match});
+    execute_command({5200ms, end_match, /*is_undo=*/true});
+    get_node(player).record_leave(4700ms);
+    get_node(second_player).record_join(4s);
+    const PlayerUpdate update{.player_id = 2};
+    const EdgeStatus status{.is_admitted = true};
+    trace_message(second_player, 4s, Direction::sent, edge, update);
+    trace_message(edge, acceptance_time, Direction::received, second_player, update);
+    trace_message(edge, acceptance_time, Direction::sent, second_player, status);
+    trace_message(second_player, 5500ms, Direction::received, edge, status);
+    play_chunks(second_player, 47, 49, 200ms, 5600ms);
+    get_node(second_player).record_notice(6s, PlayerNotice::ended);
+    return finish_at(7s);
+  }
+};
+
+TEST_F(DelayedAdmissionTest, NextMatchIsNotDueAfterAnAdmissionToThePreviousOne) {
+  EXPECT_THAT(run_join(/*acceptance_time=*/4800ms), IsEmpty());
+}
+
+TEST_F(DelayedAdmissionTest, NextMatchIsDueAfterAnAdmissionToIt) {
+  EXPECT_TRUE(run_join(/*acceptance_time=*/5400ms).contains("skip_not_logged"));
 }
 
 TEST_F(AccessTest, NextMatchIsNotDueAfterAChunkThatPrecedesTheEndAtTheOrigin) {
