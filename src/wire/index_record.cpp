@@ -13,6 +13,7 @@ bool is_consistent(const IndexRecord& record) {
   return record.kind <= chain_kinds.back() && record.previous_id < record.id &&
          record.predecessor < record.first_sequence &&
          record.recovered_sequence < record.first_sequence &&
+         record.match_end_sequence <= record.predecessor &&
          record.first_sequence.get_epoch() <= record.id.get_epoch();
 }
 

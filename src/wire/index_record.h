@@ -42,6 +42,15 @@ struct IndexRecord {
   Bytes cue_section;
   std::uint32_t cue_offset = 0;
   std::uint32_t cue_frame_time = 0;
+
+  // Of the span that ends a match, if the leader received `end-match` late: the last chunk before
+  // the operator's command. The later ones up to `predecessor` belong to no match.
+  SequenceNumber match_end_sequence;
+
+  // Of the span that ends a match. Not set if no server knew that match's last chunk.
+  [[nodiscard]] SequenceNumber get_last_match_chunk() const {
+    return match_end_sequence.is_set() ? match_end_sequence : predecessor;
+  }
 };
 using IndexRecordMessage = std::variant<IndexRecord>;
 

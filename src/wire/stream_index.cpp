@@ -86,6 +86,10 @@ RangeResolution StreamIndex::resolve_range(TrackId track_id, const MatchId& matc
                                            SequenceNumber first, SequenceNumber end) const {
   const RecordChain& chain = get_chain(track_id);
   const RecordMap& records = chain.get_records();
+  if (const IndexRecord* record = find_match_end(track_id, match, first);
+      record != nullptr && record->match_end_sequence.is_set()) {
+    end = std::min(end, record->match_end_sequence.get_next());
+  }
   const SequenceNumber max_last{end.value - 1};
   RangeResolution result;
   for (auto span = chain.find_entry(first); span != records.end() && first < end; ++span) {
@@ -119,7 +123,8 @@ SequenceNumber StreamIndex::find_last_chunk(TrackId track_id, const MatchId& mat
     if (!match.covers_match((--span)->second.match)) continue;
     if (std::next(span) == records.end())
       return std::max(span->second.predecessor, chain.get_checkpoint().sequence);
-    return (RecordChain::is_linked(span) ? std::next(span) : span)->second.predecessor;
+    return RecordChain::is_linked(span) ? std::next(span)->second.get_last_match_chunk()
+                                        : span->second.predecessor;
   }
   return {};
 }

@@ -67,7 +67,8 @@ class StreamIndex {
   // The newest chunk that is known to belong to `match` or to an earlier one. Not set if none is.
   [[nodiscard]] SequenceNumber find_last_chunk(TrackId track_id, const MatchId& match) const;
   // Each of these three returns the first such boundary after the chunk `position`, or nullptr if
-  // the index has none. Its `predecessor` is the last chunk of the match, the epoch or the run.
+  // the index has none. The last chunk of the epoch or the run is its `predecessor`, and that of
+  // the match its get_last_match_chunk.
   [[nodiscard]] const IndexRecord* find_match_end(TrackId track_id, const MatchId& match,
                                                   SequenceNumber position) const;
   [[nodiscard]] const IndexRecord* find_epoch_end(TrackId track_id, SequenceNumber position) const;

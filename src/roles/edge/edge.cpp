@@ -15,6 +15,7 @@
 #include "transport/path_probe.h"
 #include "transport/site_list.h"
 #include "wire/credentials.h"
+#include "wire/index_query.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -49,15 +50,19 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         sweep_time_(now) {
     context_.content_keys = &follower_.get_content_keys();
     context_.index = &follower_.get_index();
+    follower_.set_match_table(*context_.config.matches);
     follower_.restore_index(std::move(context_.config.index));
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
-    if (!follower_.handle_datagram(now, source, datagram) &&
-        !admission_.handle_datagram(now, source, datagram) &&
-        !probes_.handle_datagram(now, source, datagram) &&
-        !streams_.handle_datagram(now, datagram)) {
+    if (has_packet_type(datagram, PacketType::index_query)) {
+      const Bytes reply = answer_index_query(follower_.get_index(), datagram);
+      if (!reply.empty()) context_.paced_network.send(source, reply, {});
+    } else if (!follower_.handle_datagram(now, source, datagram) &&
+               !admission_.handle_datagram(now, source, datagram) &&
+               !probes_.handle_datagram(now, source, datagram) &&
+               !streams_.handle_datagram(now, datagram)) {
       context_.server.handle_datagram(now, source, datagram);
     }
   }

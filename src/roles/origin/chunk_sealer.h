@@ -20,6 +20,12 @@ class ChunkSealer {
   // The leader is sealing `track_id` for the stream of this origin's configuration. Without this
   // call or the next, the sealer's first key is one that no viewer has, as is its first of a match.
   void continue_match(TrackId track_id) { match_ = get_current_match(track_id); }
+  // Call for each known span at the start of a term. This origin's controls may be ahead of those
+  // of the last leader, whose key must not continue in another match.
+  void observe_span(const IndexRecord& span) {
+    if (match_ && span.key_id == key_id_ && span.match != get_current_match(span.track_id))
+      match_ = span.match;
+  }
   // Has the effect of continue_match after a short outage, if `span` still has the newest key and
   // the current match. `span` is that of the log's last chunk, which arrived at `chunk_time`.
   void resume_span(TimePoint chunk_time, const IndexRecord& span);

@@ -3,6 +3,9 @@
 namespace fogrelay::origin {
 namespace {
 
+// An edge that takes a chunk reports it within this time.
+constexpr Duration edge_report_timeout = 1s;
+
 bool is_stopped(const Catalog& catalog, TrackId track_id) {
   return std::ranges::any_of(catalog.streams, [&](const CatalogStream& stream) {
     return std::ranges::count(stream.stopped_renditions, track_id, &CatalogTrack::id) > 0;
@@ -33,8 +36,31 @@ SignedRecord IndexWriter::create_record(SequenceNumber predecessor, IndexRecord 
                      derive_signing_key(config_.keys->get_active().signing_seed.value()));
 }
 
+// The operator's clock may be wrong by seconds, so the result precedes no chunk that an edge may
+// have delivered.
+SequenceNumber IndexWriter::find_match_end(TimePoint now, SequenceNumber predecessor,
+                                           SequenceNumber edge_sequence) const {
+  const std::optional<BreakStart> start = config_.matches->find_break_start(span_.match.stream_id);
+  if (!start || is_break(span_.match) || start->serial < span_.match.serial) return {};
+  const LoggedChunk* first = nullptr;  // Of the break.
+  for (const ChainLink& link :
+       log_.get_track(track_id_).trace_chain(config_.cluster->settings, predecessor)) {
+    if (link.chunk == nullptr || link.sequence <= edge_sequence ||
+        link.chunk->wall_time <= start->wall_time) {
+      break;
+    }
+    first = link.chunk;
+  }
+  if (first == nullptr || config_.get_wall_time(now) - first->wall_time < edge_report_timeout)
+    return {};
+  // The break may be longer than the log's retention.
+  const SequenceNumber last = first->header.predecessor;
+  return log_.get_track(track_id_).has_expired(last) && edge_sequence.is_set() ? edge_sequence
+                                                                               : last;
+}
+
 void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const MatchId& match,
-                              std::uint32_t key_id) {
+                              std::uint32_t key_id, SequenceNumber edge_sequence) {
   const std::uint32_t epoch = last_id_.get_epoch();
   const Generation generation = config_.keys->get_phase().active;
   const bool has_stopped = is_stopped(peers_.get_catalog_store().get_catalog(), track_id_);
@@ -52,7 +78,10 @@ void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const M
                     .match = match,
                     .key_id = key_id,
                     .is_stopped = has_stopped,
-                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
+                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{},
+                    .match_end_sequence = span_.match.covers_match(match)
+                                              ? SequenceNumber{}
+                                              : find_match_end(now, predecessor, edge_sequence)}));
   span_ = static_cast<const IndexRecord&>(record);
   span_generation_ = generation;
   log_.add_record(record, RecordState::pending);

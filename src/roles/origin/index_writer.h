@@ -14,9 +14,10 @@ class IndexWriter {
               const OriginClient& peers, TrackId track_id, std::uint32_t epoch);
 
   // Starts a pending span after the chunk `predecessor`, unless the current span has the same
-  // properties. The first call always starts one.
+  // properties. The first call always starts one. `edge_sequence` is the highest chunk that an edge
+  // has reported.
   void update_span(TimePoint now, SequenceNumber predecessor, const MatchId& match,
-                   std::uint32_t key_id);
+                   std::uint32_t key_id, SequenceNumber edge_sequence);
   // True if a pending span starts at or before the chunk `sequence`.
   [[nodiscard]] bool has_pending_span(SequenceNumber sequence) const {
     return !pending_spans_.empty() && pending_spans_.front().first_sequence <= sequence;
@@ -31,6 +32,9 @@ class IndexWriter {
 
  private:
   [[nodiscard]] SignedRecord create_record(SequenceNumber predecessor, IndexRecord record);
+  // IndexRecord::match_end_sequence of a span that ends the match of span_.
+  [[nodiscard]] SequenceNumber find_match_end(TimePoint now, SequenceNumber predecessor,
+                                              SequenceNumber edge_sequence) const;
   [[nodiscard]] RecordId get_newest_id(ChainKind kind) const;  // Of the committed records.
 
   const OriginConfig& config_;

@@ -558,9 +558,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     leadership_.observe_epoch(now, poll.catalog_version.get_epoch());
     if (poll.latest_sequence.is_set()) observe_key(now, poll.track_id, poll.key_id);
     observe_publication(now, poll.track_id, poll.latest_sequence);
-    if (const TrackPublisher* publisher = find_value(publishers_, poll.track_id);
-        publisher != nullptr && poll.timeline_cursor) {
-      publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
+    if (TrackPublisher* publisher = find_value(publishers_, poll.track_id)) {
+      if (poll.timeline_cursor) publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
+      if (!poll.packager_token) publisher->observe_edge_sequence(poll.latest_sequence);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }

@@ -128,6 +128,10 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
       input_.get_track().id, ChainKind::period);
   if (const IndexRecord* record = periods.find_newest_record(); record != nullptr && record->period)
     services_.timeline.inherit_period(*record->period);
+  const RecordChain& spans =
+      services_.chunk_log.get_index_log().get_index().get_chain(input_.get_track().id);
+  for (const auto& [id, span] : spans.get_records()) sealer_.observe_span(span);
+  if (const IndexRecord* span = log.find_last_span(settings_)) sealer_.observe_span(*span);
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
@@ -179,7 +183,7 @@ void TrackPublisher::end_term() {
 void TrackPublisher::update_span() {
   term_->index_writer.update_span(now_, term_->predecessor,
                                   sealer_.get_current_match(input_.get_track().id),
-                                  sealer_.get_key_id());
+                                  sealer_.get_key_id(), edge_sequence_);
 }
 
 void TrackPublisher::store_draft(const ChunkDraft& draft) {

@@ -26,6 +26,8 @@ void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStat
   // Both are chunks of the session's match.
   timeline_.get_stream().add_match_sequence(status.latest_sequence);
   timeline_.get_stream().add_expired_sequence(status.expired_sequence);
+  if (ended_match_)
+    timeline_.get_log().add_named_chunk({status.track_id, *ended_match_, status.expired_sequence});
 }
 
 bool MatchEnd::run_tick(TimePoint now) {
@@ -37,8 +39,8 @@ bool MatchEnd::run_tick(TimePoint now) {
   if (record == nullptr && !report_time_) return false;
   if (record != nullptr) {
     if (!record_time_) record_time_ = now;
-    timeline_.set_match_end(now, record->predecessor.is_set() ? record->predecessor.get_next()
-                                                              : record->first_sequence);
+    const SequenceNumber last = record->get_last_match_chunk();
+    timeline_.set_match_end(now, last.is_set() ? last.get_next() : record->first_sequence);
   }
   // Without a leader, the record comes later. The log then reports the last chunks as late skips.
   const bool is_complete = record != nullptr ? !timeline_.has_unreleased_chunks()
@@ -47,6 +49,7 @@ bool MatchEnd::run_tick(TimePoint now) {
       now - (record_time_ ? *record_time_ : *report_time_) < settings_.playout_deadline) {
     return false;
   }
+  ended_match_ = timeline_.get_log().get_match();
   timeline_.end_match(now);
   // A session that started in the break waits for the next match.
   const TimePoint report_time = std::exchange(report_time_, std::nullopt).value_or(now);

@@ -32,6 +32,7 @@ class MatchEnd {
   std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
   std::optional<TimePoint> record_time_;  // When the index first had the end.
   std::optional<TimePoint> record_deadline_;
+  std::optional<MatchId> ended_match_;
   // Since when all reports have come from edges that reach an origin.
   TimePoint origin_contact_time_ = infinite_future;
 };

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -16,6 +17,10 @@ constexpr Duration max_restart_delay = 5s;
 constexpr Duration start_age_margin = 5s;
 // For the reset of a stale channel, a handshake and an update, before a change of account.
 constexpr Duration reconnect_timeout = 2s;
+// The origins may be stopped for a whole break, so the interval is this share of the wait so far.
+constexpr double index_query_backoff_ratio = 1.0 / 30;
+constexpr Duration min_index_query_interval = 2s;
+constexpr Duration max_index_query_interval = 1min;
 
 class MatchFollower final : public Player, PlayerOutput {
  public:
@@ -28,12 +33,14 @@ class MatchFollower final : public Player, PlayerOutput {
         session_(create_session_(config_, {*this, log_}, now)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
-    if (!restart_time_) session_->handle_datagram(now, source, datagram);
+    if (!restart_time_ || has_packet_type(datagram, PacketType::index_reply))
+      session_->handle_datagram(now, source, datagram);
   }
 
   void handle_timeout(TimePoint now) override {
     if (has_new_account_) try_change_account(now);
     log_.expire_overlap(now);
+    query_index(now);
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
@@ -46,8 +53,9 @@ class MatchFollower final : public Player, PlayerOutput {
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
     if (has_new_account_ && (restart_time_ || !reconnect_deadline_)) return TimePoint{};
-    return restart_time_.value_or(
+    const TimePoint timeout = restart_time_.value_or(
         std::min(session_->get_next_timeout(), reconnect_deadline_.value_or(infinite_future)));
+    return needs_index_queries() ? std::min(timeout, index_query_time_) : timeout;
   }
   [[nodiscard]] bool can_defer_input() const override {
     return !restart_time_ && session_->can_defer_input();
@@ -83,6 +91,20 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
  private:
+  [[nodiscard]] bool needs_index_queries() const {
+    return log_.has_open_range() && session_->needs_index_queries();
+  }
+
+  void query_index(TimePoint now) {
+    if (!log_.has_open_range()) first_index_query_time_.reset();
+    if (now < index_query_time_ || !needs_index_queries()) return;
+    if (!first_index_query_time_) first_index_query_time_ = now;
+    index_query_time_ =
+        now + std::clamp(scale_duration(now - *first_index_query_time_, index_query_backoff_ratio),
+                         min_index_query_interval, max_index_query_interval);
+    session_->send_index_queries(now);
+  }
+
   void try_change_account(TimePoint now) {
     if (!reconnect_deadline_) reconnect_deadline_ = now + reconnect_timeout;
     if (!restart_time_ && now < *reconnect_deadline_ && session_->is_channel_stale(now)) return;
@@ -114,6 +136,8 @@ class MatchFollower final : public Player, PlayerOutput {
     log_.end_session(now + config_.cluster->settings.playout_deadline + start_age_margin);
     Random random{derive_key(config_.random_seed, "next session")};
     config_.random_seed = random.generate_key<Key256>();
+    first_index_query_time_.reset();
+    index_query_time_ = now + min_index_query_interval / 2;
     restart_time_ = now + scale_duration(max_restart_delay, random.generate_fraction());
   }
 
@@ -147,7 +171,9 @@ class MatchFollower final : public Player, PlayerOutput {
   bool has_ended_ = false;                       // As last reported.
   bool is_session_obsolete_ = false;
   Bytes previous_lease_;
-  std::optional<TimePoint> restart_time_;  // Set while session_ is shut down.
+  std::optional<TimePoint> restart_time_;            // Set while session_ is shut down.
+  std::optional<TimePoint> first_index_query_time_;  // Since the log last had no open range.
+  TimePoint index_query_time_;                       // The earliest of the next query.
   std::unique_ptr<Session> session_;
 };
 

@@ -15,6 +15,10 @@ class Session : public Player {
   [[nodiscard]] virtual bool is_channel_stale(TimePoint /*now*/) const { return false; }
   // True once the home edge has asked the player to leave, because of `set-rollout`.
   [[nodiscard]] virtual bool is_outside_rollout() const { return false; }
+  // True if an edge sends no index records on a channel, after a denial or after shut_down.
+  [[nodiscard]] virtual bool needs_index_queries() const { return false; }
+  // Asks each such edge for the records of the log's open ranges. Also works after shut_down.
+  virtual void send_index_queries(TimePoint /*now*/) {}
 };
 
 struct SessionContext {

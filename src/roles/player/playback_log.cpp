@@ -104,10 +104,8 @@ void PlaybackLog::release_held_skips(const StreamInfo& stream) {
   log_missed_chunks();
 }
 
-void PlaybackLog::add_named_chunk(TrackId track_id, SequenceNumber sequence) {
-  if (const auto range =
-          missed_.take_named_chunks({track_id, match_.value_or(MatchId{}), sequence}))
-    emit_skips(*range);
+void PlaybackLog::add_named_chunk(const MatchBound& bound) {
+  if (const auto range = missed_.take_named_chunks(bound)) emit_skips(*range);
 }
 
 void PlaybackLog::set_rendition(const RenditionChange& rendition) {
@@ -121,8 +119,12 @@ void PlaybackLog::update_index(const IndexUpdate& update, std::span<const Key256
 
 std::vector<IndexRequest> PlaybackLog::make_index_requests(TrackId track_id,
                                                            SequenceNumber position) const {
-  std::vector<IndexRequest> requests{
-      {.track_id = track_id, .position = position.is_set() ? position : live_position}};
+  return complete_index_requests(
+      {{.track_id = track_id, .position = position.is_set() ? position : live_position}});
+}
+
+std::vector<IndexRequest> PlaybackLog::complete_index_requests(
+    std::vector<IndexRequest> requests) const {
   const auto add_position = [&](TrackId other_id, SequenceNumber sequence) {
     const auto request = std::ranges::find(requests, other_id, &IndexRequest::track_id);
     if (request != requests.end()) {

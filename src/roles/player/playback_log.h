@@ -44,7 +44,11 @@ class PlaybackLog {
   // Logs the held skips, unless a verified chunk of `stream` suggests the end of the match.
   void release_held_skips(const StreamInfo& stream);
   // Call with each latest chunk that an edge names. It may be of an epoch that the player has left.
-  void add_named_chunk(TrackId track_id, SequenceNumber sequence);
+  void add_named_chunk(TrackId track_id, SequenceNumber sequence) {
+    add_named_chunk({track_id, match_.value_or(MatchId{}), sequence});
+  }
+  // The same for any match. After end_match, the chunk must have expired.
+  void add_named_chunk(const MatchBound& bound);
   // The output receives `rendition` before the next play, skip or gap of its track.
   void set_rendition(const RenditionChange& rendition);
 
@@ -54,6 +58,10 @@ class PlaybackLog {
   // tracks that the player has left with open ranges.
   [[nodiscard]] std::vector<IndexRequest> make_index_requests(TrackId track_id,
                                                               SequenceNumber position) const;
+  // One request for each track with an open range.
+  [[nodiscard]] std::vector<IndexRequest> make_open_range_requests() const {
+    return complete_index_requests({});
+  }
 
   // Call at each admission. It ends an earlier match.
   void start_match(const MatchId& match);
@@ -88,6 +96,9 @@ class PlaybackLog {
   [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
 
  private:
+  // `requests` have only a track and a position. This adds those of the open ranges.
+  [[nodiscard]] std::vector<IndexRequest> complete_index_requests(
+      std::vector<IndexRequest> requests) const;
   void select_track(TrackId track_id);
   [[nodiscard]] bool is_repeated(SequenceNumber sequence) const;
   // Accounts for the sequence numbers between position_ and `sequence`, which no session has

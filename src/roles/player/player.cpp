@@ -13,6 +13,7 @@
 #include "roles/player/repair/repair_scheduler.h"
 #include "roles/player/repair/request_hedger.h"
 #include "roles/player/status_notices.h"
+#include "wire/index_query.h"
 
 namespace fogrelay::player {
 namespace {
@@ -67,6 +68,8 @@ class PlayerImpl final : public Session {
   }
 
   void dispatch_datagram(TimePoint now, const Address& source, ByteView datagram) {
+    if (const std::optional<IndexUpdate> update = parse_index_reply(datagram))
+      return handle_index_reply(now, source, *update);
     if (is_stopped_ || transport_.handle_datagram(now, source, datagram)) return;
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet) {
@@ -190,6 +193,7 @@ class PlayerImpl final : public Session {
   }
 
   void shut_down(TimePoint now) override {
+    is_shut_down_ = true;
     timeline_.get_log().release_held_skips(timeline_.get_stream());
     send_report(now);
     fog_.leave_all(now);
@@ -229,6 +233,18 @@ class PlayerImpl final : public Session {
            std::ranges::none_of(edges_, [&](const EdgeConnection& edge) {
              return edge.is_home && edge.echo_time > now - channel_idle_timeout / 2;
            });
+  }
+  [[nodiscard]] bool needs_index_queries() const override {
+    return is_shut_down_ || std::ranges::any_of(edges_, &EdgeConnection::is_denied);
+  }
+  void send_index_queries(TimePoint now) override {
+    network_.set_time(now);
+    for (const IndexRequest& request : timeline_.get_log().make_open_range_requests()) {
+      const Bytes query = encode_index_query(request);
+      for (const EdgeConnection& edge : edges_) {
+        if (is_shut_down_ || edge.is_denied()) network_.send(edge.get_server_address(), query, {});
+      }
+    }
   }
   [[nodiscard]] bool is_outside_rollout() const override { return is_outside_rollout_; }
   [[nodiscard]] Bytes get_lease() const override {
@@ -272,6 +288,13 @@ class PlayerImpl final : public Session {
       client_.complete_discovery(now);
       catch_up_end_time_ = now + 2 * timeline_.get_stream().get_chunk_interval();
     }
+  }
+
+  void handle_index_reply(TimePoint now, const Address& source, const IndexUpdate& update) {
+    if (edges_.find_server(source) == nullptr) return;
+    const auto origin_keys = identity_.keys.get_accepted_origin_keys();
+    if (is_shut_down_) return timeline_.get_log().update_index(update, origin_keys);
+    timeline_.handle_index_update(now, update, origin_keys);
   }
 
   void handle_retired_stripe(TimePoint now, const Address& source, const StripePacket& packet) {
@@ -485,7 +508,8 @@ class PlayerImpl final : public Session {
   TimePoint tick_time_;
   TimePoint edge_contact_time_ = infinite_past;  // The latest echo_time, also of replaced edges.
   bool can_defer_tick_ = false;
-  bool is_stopped_ = false;
+  bool is_shut_down_ = false;
+  bool is_stopped_ = false;  // By a denial.
   bool is_outside_rollout_ = false;
   std::optional<TimePoint> report_time_;
 };

@@ -222,6 +222,7 @@ void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& t
   EdgeStatus& status = message.status;
   status.is_admitted = true;
   status.track_id = target.id;
+  if (!session_match) status.match = current_match;
   add_stream_position(context_, now, target, status);
   add_keys(context_, peer, target, {}, status);
   context_.send_message(peer, message);

@@ -44,6 +44,14 @@ bool reports_surge(const Reception& reception) {
   return refusal != nullptr && refusal->has_request_surge;
 }
 
+// An update from before the admission names no match, so an edge answers it for its current one.
+bool is_of_other_match(const Reception& reception, const MatchId& match) {
+  const auto* offer = reception.find_message<TrackSwitch>();
+  const auto* status = offer != nullptr ? &offer->status : reception.find_message<EdgeStatus>();
+  return status != nullptr && status->stream_error != StreamError::ended && status->match &&
+         status->match->get_match() != match;
+}
+
 }  // namespace
 
 EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& random,
@@ -98,6 +106,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   }
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;
+  if (match_ && is_of_other_match(reception, *match_)) return {};
   if (reports_surge(reception)) edge.surge_end_time = now + surge_duration;
   if (reception.event == ChannelEvent::reset) {
     // The edge may still hold the direct stripes, so the next update asks for the same.

@@ -94,6 +94,19 @@ TEST(StandbyKeyTest, FailoverKeepsTheKey) {
   EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id);
 }
 
+// The standbys get end-match, and then the last chunk of a leader that has missed it.
+TEST(StandbyKeyTest, FailoverAtTheEndOfAMatchChangesTheKey) {
+  TestCluster cluster{{.origin_count = 3, .edge_count = 1, .input_rate = Bitrate::from_mbps(1)}};
+  cluster.run_for(6s);
+  const std::size_t sealed_count = cluster.sealed_chunks.size();
+  while (cluster.sealed_chunks.size() == sealed_count) cluster.run_for(100us);
+  cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+  cluster.matches->end_match("main");
+  cluster.run_for(6s);
+  const auto chunks = cluster.get_published_chunks();
+  EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id + 2);
+}
+
 TEST(StandbyKeyTest, RollingRestartDoesNotProlongTheKey) {
   constexpr Duration interval = 100s;
   for (const auto& [restart_time, disk_state] :

@@ -142,6 +142,10 @@ void SmallCluster::set_edge_serial(const TestNode& edge, std::uint32_t serial) {
   }
 }
 
+void SmallCluster::set_break_start(TimePoint time) {
+  matches_->add_break_start("main", {1, time.time_since_epoch() + wall_clock_offset});
+}
+
 void SmallCluster::set_edge_serials(std::uint32_t serial) {
   for (const TestNode* edge : get_edges()) set_edge_serial(*edge, serial);
 }

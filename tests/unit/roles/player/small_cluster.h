@@ -130,6 +130,10 @@ class SmallCluster {
   // These two set the serial of "main" on edges only, as if the other servers had missed a control.
   void set_edge_serial(const TestNode& edge, std::uint32_t serial);
   void set_edge_serials(std::uint32_t serial);
+  // Sets the serial of "main" on the origins and the schedulers only.
+  void set_origin_serial(std::uint32_t serial) { matches_->set_serial("main", serial); }
+  // Tells the origins that an operator, by its own clock, ran the first `end-match` at `time`.
+  void set_break_start(TimePoint time);
   // Applies to the nodes that start afterwards.
   void set_initial_track(TrackId id);
   // Applies to the players that start afterwards. nullopt gives each an account of its own.

@@ -1,0 +1,187 @@
+// A player's log when a node learns late, or never, where a match has ended.
+#include <gtest/gtest.h>
+
+#include "small_cluster.h"
+#include "wire/index_query.h"
+
+namespace fogrelay::player {
+namespace {
+
+class MatchBoundaryTest : public testing::Test {
+ protected:
+  // The result is the number of chunks that a player releases in the first `duration`.
+  static int count_chunks(Duration duration) {
+    SmallCluster reference_cluster{{}, 80, 0, 2};
+    const TestNode& reference = reference_cluster.add_player();
+    reference_cluster.run_for(duration);
+    reference_cluster.advance_match("main", 1);
+    reference_cluster.run_for(4s);
+    return reference.played_count;
+  }
+  [[nodiscard]] bool is_origin(const Address& address) {
+    return address == cluster.get_nodes().front().address;
+  }
+  void set_edges_isolated(bool is_isolated) {
+    for (TestNode* edge : cluster.get_edges()) {
+      edge->filter_datagram = [this, is_isolated](const Address& source, Bytes&) {
+        return !is_isolated || !is_origin(source);
+      };
+    }
+  }
+  // The edges reach no origin from 8 s on, and the match ends at 10 s.
+  void end_match_while_edges_are_isolated(const TestNode& player) {
+    cluster.run_for(8s);
+    set_edges_isolated(true);
+    cluster.run_for(2s);
+    cluster.advance_match("main", 1);
+    while (!player.notices.contains(PlayerNotice::ended)) cluster.run_for(10ms);
+    EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
+    EXPECT_EQ(player.skipped_count, 0);
+  }
+
+  SmallCluster cluster{{}, 80, 0, 2};
+};
+
+TEST_F(MatchBoundaryTest, DeniedPlayerLogsTheLastChunksOfItsMatch) {
+  cluster.set_token_lifetime("expiring", 3s);
+  const TestNode& player = cluster.add_viewer("", "expiring");
+  end_match_while_edges_are_isolated(player);
+  cluster.advance_match("main", 1);
+  cluster.run_for(20s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::access_denied));
+  ASSERT_EQ(player.skipped_count, 0);
+  set_edges_isolated(false);
+  cluster.run_for(3s);
+  EXPECT_EQ(player.played_count + player.skipped_count, count_chunks(10s));
+}
+
+TEST_F(MatchBoundaryTest, PlayerLogsTheLastChunksBeforeItsNextSessionStarts) {
+  std::vector<const TestNode*> players;
+  for (int count = 0; count < 8; ++count) players.push_back(&cluster.add_player());
+  end_match_while_edges_are_isolated(*players.front());
+  set_edges_isolated(false);
+  cluster.run_for(3500ms);  // A session starts up to 5 s after the previous one.
+  for (const TestNode* player : players) EXPECT_GT(player->skipped_count, 30);
+}
+
+TEST_F(MatchBoundaryTest, GapRemainsTheLogWhileNoEdgeHasTheEndAndQueriesSlowDown) {
+  cluster.set_token_lifetime("expiring", 3s);
+  const TestNode& player = cluster.add_viewer("", "expiring");
+  end_match_while_edges_are_isolated(player);
+  cluster.advance_match("main", 1);
+  cluster.run_for(10min);
+  int query_count = 0;
+  cluster.get_edges().front()->filter_datagram = [&](const Address& source, Bytes& datagram) {
+    query_count += has_packet_type(datagram, PacketType::index_query) ? 1 : 0;
+    return !is_origin(source);
+  };
+  cluster.run_for(1min);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_GE(query_count, 1);
+  EXPECT_LE(query_count, 4);
+}
+
+TEST_F(MatchBoundaryTest, EdgeThatLacksTheControlAndTheEndRecordNamesNoChunkOfTheBreak) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  for (TestNode* edge : cluster.get_edges()) {
+    edge->filter_datagram = [this](const Address& source, Bytes& datagram) {
+      return !is_origin(source) || is_stripe_packet(datagram);
+    };
+  }
+  cluster.set_origin_serial(1);
+  cluster.run_for(5s);
+  set_edges_isolated(false);
+  cluster.run_for(5s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
+// The parameters are the edges' serial when the origin returns, and when it returns.
+class IsolatedOriginTest : public MatchBoundaryTest,
+                           public testing::WithParamInterface<std::tuple<std::uint32_t, Duration>> {
+};
+
+TEST_P(IsolatedOriginTest, MatchEndsAtTheOperatorsCommand) {
+  const auto [serial, return_delay] = GetParam();
+  cluster.set_token_lifetime("expiring", 3s);  // The viewer joins no later match.
+  const TestNode& player = cluster.add_viewer("", "expiring");
+  cluster.run_for(8s);
+  set_edges_isolated(true);
+  cluster.run_for(2s);
+  const TimePoint command_time = cluster.get_time();
+  cluster.set_edge_serials(1);
+  cluster.run_for(return_delay);
+  cluster.set_edge_serials(serial);
+  set_edges_isolated(false);
+  cluster.run_for(1500ms);
+  cluster.set_break_start(command_time);
+  cluster.set_origin_serial(serial);
+  cluster.run_for(10s);
+  // The chunk that is open at the command precedes it.
+  EXPECT_NEAR(player.played_count + player.skipped_count, count_chunks(10s), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, IsolatedOriginTest,
+                         testing::Combine(testing::Values(1, 2), testing::Values(1s, 5s, 60s)));
+
+TEST_F(MatchBoundaryTest, MatchEndsAtTheEdgesLastChunkIfTheCommandPrecedesTheOriginsLog) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  set_edges_isolated(true);
+  cluster.run_for(2s);
+  cluster.set_break_start(cluster.get_time());
+  cluster.set_edge_serials(1);
+  cluster.run_for(100s);
+  set_edges_isolated(false);
+  cluster.run_for(1s);
+  cluster.set_origin_serial(1);
+  cluster.run_for(10s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
+TEST_F(MatchBoundaryTest, OperatorsEarlyClockRemovesNoChunkThatAnEdgeHas) {
+  TestNode& player = cluster.add_player();
+  cluster.run_for(7s);
+  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(3s);
+  cluster.set_break_start(cluster.get_time() - 9s);
+  cluster.advance_match("main", 1);
+  cluster.run_for(3s);
+  player.filter_datagram = nullptr;
+  cluster.run_for(8s);
+  EXPECT_EQ(player.played_count + player.skipped_count, count_chunks(10s));
+}
+
+// Updates from before the admission name no match, and reach the edge after a short break.
+TEST_F(MatchBoundaryTest, SessionTakesNothingOfTheNextMatch) {
+  int admission_count = 0;
+  for (Duration delay = 0ms; delay < 1500ms; delay += 100ms) {
+    SmallCluster own_cluster{{}, 80, 0};
+    own_cluster.set_keyframe_interval(100ms);
+    own_cluster.run_for(4s);
+    TestNode& player = own_cluster.add_player();
+    player.access_delay = 250ms;
+    own_cluster.run_for(delay);
+    own_cluster.advance_match("main", 2);
+    SequenceNumber match_end;
+    bool is_in_first_match = false;
+    player.observe_message = [&](const ControlMessage& message) {
+      if (const auto* update = std::get_if<PlayerUpdate>(&message))
+        is_in_first_match |= update->match && update->match->serial == 0;
+      const auto* status = std::get_if<EdgeStatus>(&message);
+      if (status != nullptr && status->stream_error == StreamError::ended)
+        match_end = std::max(match_end, status->latest_sequence);
+    };
+    for (int step = 0; step < 500 && !player.notices.contains(PlayerNotice::ended); ++step)
+      own_cluster.run_for(10ms);
+    if (!is_in_first_match) continue;
+    ++admission_count;
+    EXPECT_LE(player.last_sequence, match_end) << delay.count();
+  }
+  EXPECT_GT(admission_count, 0);
+}
+
+}  // namespace
+}  // namespace fogrelay::player
