@@ -17,7 +17,7 @@ Keeping every input timestamp was rejected, because Chromium closes gaps by play
 depend on the content would break a client's playlist at a failover.
 
 **Cost.** Audio moves by up to half a frame, 11 ms at 48 kHz. Conversion takes an eighth more CPU time, and a start
-converts 32 s instead of 20 s. [Some cases remain](audio-differs-after-packager-loss.md).
+converts 32 s instead of 20 s. A loss of chunks has [a later fix](audio-differs-after-packager-loss.md).
 
 **Test.** `LadderServiceTest.IrregularAudioDoesNotDependOnThePackagersStart`,
 `DriftingAudioDoesNotDependOnThePackagersStart`, `AudioGridTest` and `ReproducibleTranscoderTest`.

@@ -2,14 +2,16 @@
 
 import re
 import select
+import shutil
 import socket
 import threading
 import time
 
 from cdn import fetch_url, read_pull_secret, start_packager
-from operator_commands import Operator
+from media_streams import encode_stream, get_publish_command
+from operator_commands import Operator, find_free_address
 from processes import wait_until
-from repackaging import encode_source
+from repackaging import STRICT_DECODING, decode_frames, encode_source
 from ts_remuxer import TICKS_PER_SECOND, VIDEO_PID, Multiplex
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 1500".split()
@@ -81,6 +83,44 @@ def test_packager_skips_no_chunk_if_an_outage_interrupts_its_catch_up(start_clus
         for name, expected_body in zip(names, expected_bodies, strict=True):
             is_equal = fetch_resource(cluster, packager, name) == expected_body
             assert is_equal, name
+
+
+def test_converted_audio_is_equal_after_the_origin_loses_what_one_packager_lacks(
+    start_cluster, pool, tmp_path
+):
+    url = f"udp://{find_free_address()}"
+    path = encode_stream(tmp_path / "input.ts", kbps=300, options="-t 90 -g 25 -c:a mp2 -b:a 128k")
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--input", url)
+    pool.start_process("encoder", get_publish_command(path, url))
+    reference = start_packager(cluster)
+    with OriginProxy(cluster) as proxy:
+        packager = start_packager(cluster)
+        wait_until(lambda: len(list_segments(cluster, packager)) >= 2, "two segments")
+        proxy.remaining_datagram_count = 0
+        time.sleep(2)
+        origin = cluster.get_members("origin")[0]
+        cluster.kill_member(origin)
+        shutil.rmtree(cluster.directory / "data" / origin.name)
+        earlier_names = list_segments(cluster, reference)
+        proxy.remaining_datagram_count = float("inf")
+        cluster.restart_member(origin)
+
+        def list_later_segments(process):
+            return [name for name in list_segments(cluster, process) if name > earlier_names[-1]]
+
+        wait_until(lambda: len(list_later_segments(reference)) >= 6, "six further segments")
+        last_name = list_later_segments(reference)[-1]
+        wait_until(lambda: last_name in list_segments(cluster, packager), "the same segment")
+        # Only the segments of the first 4 s can have names of their own.
+        names = sorted(set(list_later_segments(reference)) & set(list_later_segments(packager)))
+        assert len(names) >= 2
+        bodies = [fetch_resource(cluster, packager, name) for name in names]
+        for name, body in zip(names, bodies, strict=True):
+            is_equal = fetch_resource(cluster, reference, name) == body
+            assert is_equal, name
+        playlist = fetch_resource(cluster, packager, "media.m3u8").decode()
+        content = fetch_resource(cluster, packager, re.findall(r"init/[\w.]+", playlist)[-1])
+        assert len(decode_frames(content + b"".join(bodies), "a", STRICT_DECODING)) > 180
 
 
 def test_packager_that_starts_in_the_break_serves_the_end_of_the_match(start_cluster):

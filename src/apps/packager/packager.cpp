@@ -169,7 +169,8 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
                          .preamble = content->preamble,
                          .is_discontinuity = header.is_discontinuity,
                          .delay = now - chunk->origin_time,
-                         .track_id = header.track_id},
+                         .track_id = header.track_id,
+                         .frame_end_mask = header.frame_end_mask},
                         follows_skip,
                         {span->match, cue_readers_[header.track_id].read_cues(
                                           index, header.track_id, header.sequence, span->match)});

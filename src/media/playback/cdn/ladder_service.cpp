@@ -64,9 +64,12 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
   Track* track = select_track(now, chunk.get_view().track_id, context.match);
   if (track == nullptr) return;
   if (chunk.follows_skip()) {
-    track->service.truncate_segment();
+    track->service.truncate_segment(track->ends_with_whole_frame ||
+                                    chunk.get_view().confirms_frame_end(track->last_sequence));
+    track->grid.tag_segments(track->last_sequence, chunk.get_view().sequence);
     track->grid.hide_segments_before(wall_time - max_history_age);
   }
+  if (FrameSource::resets_audio(chunk.get_view())) track->grid.shorten_tagging();
   DateRanges& ranges = track->service.get_date_ranges();
   for (const DatedCue& cue : context.cues) {
     // The first chunk has all earlier cues of the match, and no segment has expired their ranges.
@@ -81,6 +84,7 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
   }
   track->source.add_chunk(now, wall_time, chunk);
   track->last_sequence = chunk.get_view().sequence;
+  track->ends_with_whole_frame = chunk.get_view().confirms_frame_end(track->last_sequence);
   end_complete_playlists(now);
   track->service.answer_blocked_requests(now);
 }

@@ -49,6 +49,7 @@ class LadderService {
     HlsService service;
     MatchId match;
     SequenceNumber last_sequence;
+    bool ends_with_whole_frame = false;  // By that chunk's own frame_end_mask.
   };
 
   // Returns nullptr if no playlist takes a chunk of `match`.

@@ -71,6 +71,7 @@ void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discont
       discontinuity_sequence - segments_.back().discontinuity_sequence > 1) {
     first_listed_index_ = complete_segment_count_ = index;
   }
+  is_hint_void_ |= name_tag_ != 0 && name_tag == 0;
   // No playlist that has the previous segment uses this index.
   if (std::exchange(is_hint_void_, false))
     part_count_ = std::max(part_count_, index * part_index_stride);

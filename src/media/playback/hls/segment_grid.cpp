@@ -53,13 +53,19 @@ void SegmentGrid::tag_segments(SequenceNumber previous_sequence, SequenceNumber 
     append_bytes(losses, to_big_endian(value));
   }
   name_tag_ = hash_stripe(losses) | 1;
+  tag_duration_ = audio_dependency_duration;
+  tag_end_dts_.reset();
+}
+
+// start_at_keyframe can shift a period's first index by 1, which changes two intervals.
+void SegmentGrid::shorten_tagging() {
+  tag_duration_ = 2 * segment_interval - max_keyframe_skew;
   tag_end_dts_.reset();
 }
 
 SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) {
-  tag_end_dts_ =
-      tag_end_dts_.value_or(group.video.dts + containers::to_ticks(audio_dependency_duration));
-  if (group.video.dts >= *tag_end_dts_) stop_tagging();
+  tag_end_dts_ = tag_end_dts_.value_or(group.video.dts + containers::to_ticks(tag_duration_));
+  if (group.video.dts >= *tag_end_dts_) name_tag_ = 0;
   const std::optional<KeyframePosition> position =
       group.video.is_keyframe ? locate_keyframe(group) : std::nullopt;
   if (position && (!is_segment_open_ || position->period != period_ ||
@@ -71,7 +77,7 @@ SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) 
     return is_segment_open_ && !is_segment_hidden_ ? Action::extend_segment : Action::discard_frame;
   }
   segment_dts_ = group.video.dts;
-  if (is_segment_open_) segment_->name_tag = group.audio.empty() ? 0 : name_tag_;
+  if (is_segment_open_) segment_->name_tag = name_tag_;
   return is_segment_open_ && !is_segment_hidden_ ? Action::start_segment : Action::discard_frame;
 }
 

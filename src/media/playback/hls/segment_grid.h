@@ -20,8 +20,7 @@ struct SegmentStart {
   std::uint64_t discontinuity_sequence = 0;
   std::int64_t time_shift = 0;  // The timeline's time minus that of the frames, in ticks.
   Duration wall_time_offset{};  // The date of a frame minus its shifted DTS.
-  // Not 0 if the audio depends on lost chunks. It identifies them, and is part of the media's
-  // names.
+  // Not 0 if the media depends on lost chunks. It identifies them, and is part of the names.
   std::uint64_t name_tag = 0;
 };
 
@@ -39,11 +38,11 @@ class SegmentGrid {
   void end_segment() { is_segment_open_ = false; }
   // Frames are missing that other packagers may have.
   void truncate_segment();
-  // The chunks between these two are lost, so for a while the audio can differ from that of a
+  // The chunks between these two are lost, so for a while the media can differ from that of a
   // packager which has them. See journal/bugs/audio-differs-after-packager-loss.md.
   void tag_segments(SequenceNumber previous_sequence, SequenceNumber next_sequence);
-  // No later audio depends on the input so far.
-  void stop_tagging() { name_tag_ = 0; }
+  // No later audio depends on the input so far, so only the segment boundaries can differ.
+  void shorten_tagging();
   // Call it for each frame, whose capture time must be on the origin's wall clock.
   [[nodiscard]] Action add_frame(const containers::FrameGroup& group);
 
@@ -83,7 +82,8 @@ class SegmentGrid {
   std::int64_t composition_offset_ =
       0;  // The PTS minus the DTS of the keyframe that set the shift.
   Duration time_offset_{};
-  std::uint64_t name_tag_ = 0;               // For the next segment.
+  std::uint64_t name_tag_ = 0;  // For the next segment.
+  Duration tag_duration_{};
   std::optional<std::int64_t> tag_end_dts_;  // Set by the first frame after the loss.
   Duration min_wall_time_{};
   // `segment_` is counted but not published: in another packager, earlier frames can have changed

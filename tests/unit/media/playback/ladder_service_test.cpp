@@ -2,7 +2,6 @@
 #include "media/playback/cdn/ladder_service.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <regex>
 #include <sstream>
@@ -763,8 +762,7 @@ TEST_P(LadderServiceTest, ThePlaylistEndsIfNoLeaderReportsTheEndOfTheMatch) {
   EXPECT_THAT(get_resource("0/media.m3u8"), HasSubstr("#EXT-X-ENDLIST"));
 }
 
-// journal/bugs/audio-differs-after-packager-loss.md
-TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
+TEST_P(LadderServiceTest, AudioThatDependsOnAPackagersLossHasOtherNames) {
   start_packager();
   run_for(10s);
   const std::int64_t lost_pts = (frame_index + 5) * frame_ticks / 1920 * 1920;
@@ -774,7 +772,67 @@ TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   isolate_packager(2s, 1s);
   run_for(8s);
   ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+  EXPECT_EQ(read_positions("0/", 1).rbegin()->first, read_positions("0/").rbegin()->first);
+
+  PlaylistChecker checker;
+  for (int count = 0; count < 20; ++count) {
+    checker.check_playlist(get_resource("0/media.m3u8", 1));
+    run_for(1s);
+    EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+  }
+  EXPECT_THAT(checker.get_violations(), testing::IsEmpty());
+  EXPECT_EQ(get_resource("0/media.m3u8", 1), get_resource("0/media.m3u8"));
+}
+
+TEST_P(LadderServiceTest, ALossBeforeADiscontinuityGivesNoNameOtherMedia) {
+  are_gaps_skips = false;
+  start_packager();
+  for (const int interval : {25, 50}) {
+    keyframe_interval = interval;
+    for (Duration lost_duration = 400ms; lost_duration < 5s; lost_duration += 520ms) {
+      run_for(14s + 360ms);
+      isolated_index = 1;
+      run_for(lost_duration);
+      interrupt_encoders(1s);
+      run_for(40ms);
+      isolated_index.reset();
+      replay_log(1, 40ms, /*has_loss=*/true);
+      run_for(12s);
+      EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty()) << lost_duration.count();
+    }
+  }
+}
+
+TEST_P(LadderServiceTest, PackagersWithTheSameLossServeEachOthersHintedParts) {
+  start_packager();
+  run_for(10s);
+  interrupt_encoders(1s);
+  run_for(5s);
+  const std::string playlist = get_resource("0/media.m3u8");
+  EXPECT_EQ(get_resource("0/media.m3u8", 1), playlist);
+  std::smatch hint;
+  ASSERT_TRUE(std::regex_search(playlist, hint, std::regex{R"(HINT.*(part/\d{19,}\.m4s))"}));
+  const auto responder = request_resource("0/" + hint.str(1), 1);
+  EXPECT_FALSE(responder->response);
+  run_for(400ms);
+  EXPECT_EQ(responder->response.value().status, 200);
+  EXPECT_EQ(responder->get_body(), get_resource("0/" + hint.str(1)));
+}
+
+TEST_P(LadderServiceTest, TheTruncatedSegmentHasItsLastFrameOnlyIfTheOriginConfirmsIt) {
+  start_packager();
+  run_for(10s + 400ms);
+  for (const std::size_t index : {0, 1}) {
+    const PlayedChunk view{.sequence = {last_sequences[{0}].value + 5},
+                           .frame_end_mask = index == 0 ? 0U : 1U << 5};
+    packagers[index].add_chunk(get_time(), get_wall_time(), OwnedChunk(view, true), {match});
+  }
+  const auto read_last_duration = [this](std::size_t index) {
+    const std::string playlist = get_resource("0/media.m3u8", index);
+    return std::stod(playlist.substr(playlist.rfind("#EXTINF:") + std::strlen("#EXTINF:")));
+  };
+  EXPECT_NEAR(read_last_duration(1) - read_last_duration(0), 0.04, 0.001);
 }
 
 TEST_P(LadderServiceTest, ARestartedPackagerListsTheBreakInProgress) {
