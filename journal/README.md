@@ -633,7 +633,7 @@ model testers and a code review made at that commit.
 ### Page and packager
 
 - [advertisements-displace-their-break](bugs/advertisements-displace-their-break.md): A restarted packager lacked a break that had advertisements, or had outlasted its planned duration.
-- [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Irregular or converted audio differs for up to 9 s if all origins have lost chunks that only one packager received. *Open.*
+- [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Packagers served different media under one name if all origins had lost chunks that only one packager received.
 - [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
 - [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
 - [caption-needs-further-data](bugs/caption-needs-further-data.md): The browser player showed a caption only while further caption data arrived.
