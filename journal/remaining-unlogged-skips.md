@@ -97,8 +97,8 @@ occurred in 3 of about 350 new severe schedules.
 
 | Schedule | Trace |
 |---|---|
-| 100041021, 100043033 | The edges lack the origin for over 7 s after `end-match`. After `ended`, the viewer exits, or its expired token is denied. Its log has a `gap` from the first missed chunk, which is all that it knows |
+| 100041021, 100043033 | The edges lack the origin for over 7 s after `end-match`. After `ended`, the viewer exits, or its expired token is denied. Its log has a `gap` from the first missed chunk, which is all that it knows. [Now a limit](late-match-end.md#the-limit) |
 | 15005557, 15002351 | With 30% loss, no edge names the chunks before the session ends. The log has a `gap`, but the checker finds that losses do not explain every unanswered request |
 | 15008741 | As 15003146, but the discarded stripes are from fog nodes, which the harness still records as received |
 | 15003853 | Over TCP with 30% loss, chunks from index 64 on were skipped although they arrived. We suspect that their short headers preceded the status that names their epoch. Later changes hide it |
-| 100043330, 100043581 | A lone origin is cut off from everything across `end-match`, and goes on sealing. The index then puts those chunks into the match, and players log them, some before their deadlines. A record that names the last chunk before the operator's command would fix it, and changes the protocol |
+| 100043330, 100043581 | A lone origin is cut off from everything across `end-match`, and goes on sealing. The index then puts those chunks into the match, and players log them, some before their deadlines. A record that names the last chunk before the operator's command would fix it, and changes the protocol. [Since fixed](late-match-end.md#the-leader-that-learns-late) |

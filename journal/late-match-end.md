@@ -1,0 +1,61 @@
+# A late or unknown end of a match
+
+## Problem
+
+The largest family of wrong log entries in random schedules involved `end-match`. We traced 24 seeds, and they had nine causes. In each, a node
+lacked a fact about the boundary: the player had no way to get the end record, the leader did not know when the operator had given the
+command, or an edge named a chunk without knowing its match.
+
+| Cause | Seeds | Trace | Fix |
+|---|---|---|---|
+| A denied player cannot ask | 100060102, 100061230, 100061810 | The record reaches the edges after `ended`. The next match has started, so the expired token opens no channel, and the `gap` stays for the rest of the run | [Index queries](#index-queries) |
+| Nobody knows | 100050242, 100050690, 100050775, 100041021, 100063126 | The viewer exits, or the run ends, before any edge has the record | [A limit](#the-limit). The checker was wrong to demand the skips |
+| The leader is cut off | 100043330, 100043581, 100063071 | It seals the break as a part of the match | [The record names the command's chunk](#the-leader-that-learns-late) |
+| A session stops too early | 100063066 | It stopped 2 s after an edge's report. The record then named a chunk whose deadline was 45 ms ahead | The session goes on repairing until the record arrives, for at most 7 s. That deletes the separate state in which it only polled |
+| An unsolicited status | 100050618 | An overloaded edge asks a player to move, and that status names the latest chunk, which is of the break | A status has no position once the index has ended the session's match |
+| Two matches in one session | 100060255, 100061221 | Updates from before the admission name no match. After a break of 0.2 s the edge answers them for the next match, with its keys | The player discards a status or an offer of another match |
+| A key continues in the break | 100061395, 100064575 | A standby has `end-match`, and receives the last chunk of a leader that has not. It took the key as that of its own serial, and continued it after the failover. With a short break, the next match would have had that key | A new leader compares the key's span records with its controls |
+| A late admission | 100051335, 101000181 | The status of an admission arrives after a short break. The checker took the session for one of the next match | The checker dates it by the edge's acceptance |
+| A lost span record | None | Found by reading: an edge without the control that lost the pushed end record named and pushed the break's chunks until its next poll | An edge takes no chunk that follows its index |
+
+**A wrong guess:** we blamed 100050618 on the lost record, and fixed that first. The seed still failed, and its status had no echoed time.
+
+## Index queries
+
+| Option | Verdict |
+|---|---|
+| Keep the ended session's channel | The edge has one channel for an address, so the player could not join the next match. A restart of the edge also ends it |
+| Open a restricted channel for an expired lease | It adds a state to the code that decides access, and does not cover the delay of up to 5 s between two sessions |
+| A stateless query (chosen) | The records are signed, and fog nodes already relay them. The query is padded to the size of the largest reply |
+
+A player sends queries only while its log has an open range, and only to edges without a channel, so they replace updates and add no load. The interval
+starts at 2 s and grows to a minute, because the origins may be stopped for a whole break.
+
+## The leader that learns late
+
+| Option | Verdict |
+|---|---|
+| Excuse it in the checker, as "the match ends where the leader says" | Viewers would still count seconds of the break as skips |
+| Each edge cuts where it got the control | A restart forgets that time, and an index query has no signed answer |
+| Edges report the control's age in their polls | The leader can get the control from a scheduler before the first poll |
+| The controls keep the operator's time (chosen) | That clock may be 10 s wrong, so the cut needs a bound |
+
+`IndexRecord::match_end_sequence` is the last chunk before the command. The leader sets it only if the first later chunk is over 1 s old, and never
+before a chunk that an edge has reported. An ordinary end is therefore unchanged, and a wrong clock removes no chunk that a viewer could have played.
+
+The record alone is not enough. A leader that returns serves the edges up to a second before it gets their controls, and players logged those chunks at once.
+Five paths name a chunk to a player: statuses, checkpoints, direct stripes, refusals and fog nodes. Instead of guarding each, an edge whose controls
+are ahead of its index takes nothing new of that track (`EndRecordWait`). It also repeats its previous publication proof, which would otherwise have
+reported the discarded chunks. After `start-match` the wait ends 3 s after the first contact, so that a leader without controls cannot stop the next match.
+
+## The limit
+
+If no edge that the player reaches has the end record before the viewer exits, the player's input is the same wherever the match ended. A `gap`
+is then the true record. The checker records who received which span record. It accepts the `gap` only if no edge named the chunk, the player did not
+receive the records, and no edge that it knows held them for 5 s and seven round trips on a path without a fault or a lost packet.
+
+## What remains
+
+- If the leader stays cut off for longer than its log's 75 s, the match ends at the edges' last chunk. The chunks from there to the command remain a `gap`.
+- A leader that misses both commands, and gets no controls for 3 s after its return, still puts the break into the match. `has_plausible_match_end` therefore stays.
+- An edge that lacks the control too takes a returning leader's chunks, and reports them. They then belong to the match.
