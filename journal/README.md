@@ -319,6 +319,7 @@ model testers and a code review made at that commit.
 - [fog-handshakes-congest-narrow-lines](bugs/fog-handshakes-congest-narrow-lines.md): A browser's handshakes with 20 fog nodes congested a narrow line, so it skipped and was lowered.
 - [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
 - [fog-only-player-lacks-key-of-new-epoch](bugs/fog-only-player-lacks-key-of-new-epoch.md): A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver.
+- [slots-lack-their-unit](bugs/slots-lack-their-unit.md): When the highest rendition returned, joins took the capacity of its viewers.
 - [updates-flood-in-a-stall](bugs/updates-flood-in-a-stall.md): While the input stalled and an edge drained, a player sent over 1,000 updates a second.
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.

@@ -279,6 +279,7 @@ struct FeedUpdate {
   std::uint32_t unreported_count = 0;   // The part of needed_count whose players reach no edge.
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count.
   std::vector<FeedExtension> extensions;
+  std::optional<TrackId> slot_track_id;  // A slot carries one stripe of this track.
 };
 
 struct FeedStatus {

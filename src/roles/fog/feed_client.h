@@ -36,6 +36,7 @@ class FeedClient {
   void set_slot_counts(std::uint32_t slot_count, std::uint32_t needed_count,
                        std::uint32_t unreported_count) {
     slot_count_ = slot_count;
+    update_.slot_track_id = tracks_.get_slot_track_id();
     update_.needed_count = needed_count;
     update_.unreported_count = unreported_count;
   }

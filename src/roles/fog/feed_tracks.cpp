@@ -28,7 +28,9 @@ bool FeedTracks::handle_status(TimePoint now, const FeedStatus& status) {
     const bool is_listed_in_turn = status.omits_tracks && !track.is_held;
     track.is_live = track.listing_time == now || (track.is_live && is_listed_in_turn &&
                                                   now - track.listing_time < listing_timeout);
-    if (track.is_live) slot_rate_ = std::max(slot_rate_, track.stripe_rate);
+    if (!track.is_live || track.stripe_rate <= slot_rate_) continue;
+    slot_rate_ = track.stripe_rate;
+    slot_track_id_ = id;
   }
   return primary_->latest_sequence > previous_sequence;
 }

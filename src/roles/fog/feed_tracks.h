@@ -50,6 +50,7 @@ class FeedTracks {
   // The highest stripe rate of a live track, which is the size of a slot. It is 0 until an edge has
   // answered.
   [[nodiscard]] double get_slot_rate() const { return slot_rate_; }
+  [[nodiscard]] TrackId get_slot_track_id() const { return slot_track_id_; }
   // When an edge last reported FeedStatus::may_have_starved_players.
   [[nodiscard]] TimePoint get_starvation_time() const { return starvation_time_; }
   [[nodiscard]] IndexRelay& get_index_relay() { return index_relay_; }
@@ -61,6 +62,7 @@ class FeedTracks {
   std::map<TrackId, FeedTrack> tracks_;  // None is ever removed.
   FeedTrack* primary_;
   double slot_rate_ = 0;
+  TrackId slot_track_id_;
   TimePoint status_time_ = infinite_past;
   TimePoint starvation_time_ = infinite_past;
   IndexRelay index_relay_;

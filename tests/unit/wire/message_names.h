@@ -61,7 +61,7 @@ BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_i
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
                       (send_time, stripe_indices, resume_sequence, missing_stripes, track_id,
                        site_list, slot_count, other_tracks, needed_count, unreported_count,
-                       index_requests, extensions))
+                       index_requests, extensions, slot_track_id))
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,

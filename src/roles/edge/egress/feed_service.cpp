@@ -36,6 +36,11 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   }
   feed.send_time = update.send_time;
   feed.slot_count = std::min(update.slot_count, max_slot_count);
+  // The node learns of a rendition's stop or return only from the reply.
+  const bool is_slot_track_known =
+      update.slot_track_id && context_.tracks.find_track(*update.slot_track_id) != nullptr;
+  feed.slot_track_id =
+      is_slot_track_known ? *update.slot_track_id : context_.tracks.get_largest_track().id;
   feed.needed_count = std::min(update.needed_count, feed.slot_count);
   feed.unreported_count = std::min(update.unreported_count, feed.needed_count);
   const std::vector<TrackFeed> tracks = list_tracks(update);
@@ -89,7 +94,7 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   feed.has_extensions = !extensions.empty();
   feed.track_ids.resize(tracks.size());
   std::ranges::transform(tracks, feed.track_ids.begin(), &TrackFeed::track_id);
-  Usage supply{context_.tracks.get_largest_track().id, context_.get_weight(peer)};
+  Usage supply{feed.slot_track_id, context_.get_weight(peer)};
   // No edge has a session of the unreported players, so the node's edge keeps their reserve.
   if (stripe_count > 0)
     supply.stripe_counts = {.supply = feed.slot_count, .fog = feed.unreported_count};

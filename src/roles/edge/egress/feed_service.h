@@ -38,6 +38,7 @@ class FeedService {
     std::vector<Reservation> reservations;  // One for each track.
     std::uint32_t slot_count = 0;
     std::uint32_t unreported_count = 0;
+    TrackId slot_track_id;
     std::uint32_t needed_count = 0;
     Reservation supply;
     std::optional<Duration> send_time;

@@ -58,6 +58,30 @@ TEST_P(StoppedRenditionTest, KeepsItsViewersCapacityForAnyDuration) {
 }
 INSTANTIATE_TEST_SUITE_P(RestartsServers, StoppedRenditionTest, testing::Bool());
 
+TEST(EntitlementTest, StopAndReturnOfTheHighestRenditionLeaveTheFogSupplyUnchanged) {
+  SmallCluster cluster{{}, 16, 24, 2, true, {make_track(7, 4000), make_track(8, 1000)}};
+  add_players(cluster, 4);
+  cluster.run_for(6s);
+  std::vector<double> supply_rates;
+  cluster.get_edges().front()->observe_message = [&](const ControlMessage& message) {
+    const auto* report = std::get_if<HeadroomReport>(&message);
+    if (report != nullptr && report->audience)
+      supply_rates.push_back(report->audience->fog_rate.get_bytes_per_second());
+  };
+  cluster.run_for(2s);
+  ASSERT_FALSE(supply_rates.empty());
+  const auto [min_rate, max_rate] = std::ranges::minmax(supply_rates);
+  // Each outage returns at another time between two reports.
+  for (int index = 0; index < 4; ++index) {
+    cluster.set_stopped_track(high_track);
+    cluster.run_for(5s + 120ms);
+    cluster.set_stopped_track({});
+    cluster.run_for(4s);
+  }
+  EXPECT_GT(std::ranges::min(supply_rates), 0.85 * min_rate);
+  EXPECT_LT(std::ranges::max(supply_rates), 1.15 * max_rate);
+}
+
 TEST(EntitlementTest, EdgeThatRestartsWhileARenditionIsStoppedAdmitsIntoSpareCapacity) {
   SmallCluster cluster{{}, 30, 24, 1, true, {make_track(7, 4000), make_track(8, 1000)}};
   add_players(cluster, 4);
