@@ -8,6 +8,10 @@
 namespace fogrelay::inline control {
 namespace {
 
+// Most catch-ups end within this time. A player repeats an unanswered connect sooner than it asks
+// again an edge that has said that it is unavailable.
+constexpr Duration max_silent_duration = 500ms;
+
 constexpr Duration write_retry_interval = 1s;
 constexpr Duration refusal_log_interval = 1min;
 
@@ -87,9 +91,14 @@ void ControlReplica::handle_datagram(TimePoint now, const Address& source, ByteV
     now_ = now;
     gossip_.handle_packet(now, source, datagram);
     update_gate();
-  } else if (!gossip_.is_catching_up() || !channel_packet::is_viewer_connect(datagram)) {
+  } else if (!channel_packet::is_viewer_connect(datagram) || accepts_viewer_connects(now)) {
     NodeProxy::handle_datagram(now, source, datagram);
   }
+}
+
+bool ControlReplica::accepts_viewer_connects(TimePoint now) const {
+  return !is_catching_up_ ||
+         (config_.name.role == Role::edge && now - catch_up_start_time_ >= max_silent_duration);
 }
 
 void ControlReplica::handle_resume(TimePoint now, Duration pause_duration) {
@@ -215,6 +224,7 @@ void ControlReplica::apply_controls(const PreparedControls& controls, bool is_re
   Controls effective = controls.state.controls;
   effective.are_joins_frozen |= is_catching_up_;  // For viewers whose channel is open already.
   *config_.server.matches = effective.matches;
+  *config_.server.is_catching_up = is_catching_up_;
   try {
     config_.apply_controls(effective);
   } catch (const std::invalid_argument& error) {
@@ -293,6 +303,7 @@ void ControlReplica::update_gate() {
   gossip_.set_replacement(is_new_origin_ && (site_list_version_ > config_.first_site_list_version ||
                                              !controls_->state.versions.empty()));
   if (std::exchange(is_catching_up_, gossip_.is_catching_up()) != gossip_.is_catching_up()) {
+    catch_up_start_time_ = now_;
     apply_controls(*controls_, /*is_request=*/false);
     driver_.publish_controls(controls_, is_catching_up_);
   }

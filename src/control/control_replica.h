@@ -101,6 +101,8 @@ class ControlReplica final : public NodeProxy {
     std::optional<TimePoint> request_deadline;  // Unset for another server's snapshot.
   };
 
+  // An edge that is catching up opens channels with Peer::is_provisional.
+  [[nodiscard]] bool accepts_viewer_connects(TimePoint now) const;
   void merge_snapshot(std::string snapshot);
   void enqueue_update(Update update);
   void start_update();
@@ -128,6 +130,7 @@ class ControlReplica final : public NodeProxy {
   std::set<std::uint32_t> site_ids_;
   bool is_new_origin_ = false;
   bool is_catching_up_ = true;
+  TimePoint catch_up_start_time_ = now_;  // Valid while is_catching_up_.
   Generation checkpoint_generation_ = config_.server.keys->get_phase().active;
   std::uint64_t refused_snapshot_count_ = 0;
   TimePoint refusal_log_time_ = infinite_past;

@@ -139,8 +139,10 @@ void ChannelServer::request_token(TimePoint now, PeerIndex peer) {
 }
 
 void ChannelServer::enforce_access(TimePoint now, PeerIndex peer) {
-  const Channel& channel = channels_[peer];
+  Channel& channel = channels_[peer];
   if (channel.state != State::open) return;
+  channel.peer.is_provisional &= *config_.is_catching_up;
+  if (channel.peer.is_provisional) return;
   const PeerRole role = channel.peer.role;
   const KeyPhase& phase = config_.keys->get_phase();
   if (is_revoked(role, channel.peer.id)) {
@@ -413,7 +415,9 @@ Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
   Authentication authentication = authenticate_peer(config_, now, role, credential);
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal == nullptr) return authentication;
-  if (is_revoked(role, principal->id)) return Denial{DenialCause::revoked_account, principal->id};
+  // A server that is catching up may have missed the restoration.
+  if (is_revoked(role, principal->id) && !*config_.is_catching_up)
+    return Denial{DenialCause::revoked_account, principal->id};
   if (lease_refusals_.is_refused(*principal)) return Denial{DenialCause::invalid_lease};
   return authentication;
 }
@@ -440,6 +444,7 @@ void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential
   bind_address(now, peer, address);
   static_cast<Principal&>(channel.peer) = std::get<Principal>(authentication);
   channel.credential_serial = credential.serial;
+  channel.peer.is_provisional = channel.peer.role == PeerRole::viewer && *config_.is_catching_up;
   channel.state = State::open;
   channel.receive_time = now;
   listener_.handle_open(now, peer);
@@ -493,6 +498,7 @@ void ChannelServer::bind_address(TimePoint now, PeerIndex peer, const Address& a
 
 void ChannelServer::deliver_message(TimePoint now, PeerIndex peer, ByteView message) {
   Channel& channel = channels_[peer];
+  if (channel.peer.is_provisional) enforce_access(now, peer);
   if (channel.state != State::open || message.empty()) return;
   channel.receive_time = now;
   if (is_key_message(message)) return handle_key_message(now, peer, message);

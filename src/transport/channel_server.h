@@ -31,6 +31,9 @@ using PeerIndex = std::uint32_t;
 struct Peer : Path, Principal {
   PeerRole role{};
   ChannelKeys keys;
+  // A viewer whose channel opened during ServerConfig::is_catching_up, so that its account may be
+  // revoked. It must get no access. The revocation is checked when the server has caught up.
+  bool is_provisional = false;
 };
 
 // Implementations may send on and close any channel from these calls.

@@ -92,6 +92,8 @@ struct ServerConfig : NodeConfig {
   std::shared_ptr<const KeyRing> keys = make_key_ring({});
   // Between two calls of the role, the driver may assign the table of its controls.
   std::shared_ptr<MatchTable> matches = std::make_shared<MatchTable>();
+  // True while the server may lack controls. The driver sets it in the same way.
+  std::shared_ptr<bool> is_catching_up = std::make_shared<bool>(false);
   // The driver's present difference between the wall clock and the node's clock. It changes when
   // the wall clock is stepped, so do not store the result.
   std::function<Duration()> get_wall_clock_offset = [] { return Duration{}; };

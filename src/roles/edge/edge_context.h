@@ -5,6 +5,7 @@
 #include "roles/edge/capacity/surge_detector.h"
 #include "roles/edge/edge.h"
 #include "roles/edge/egress/egress_queue.h"
+#include "roles/edge/players/provisional_status.h"
 #include "roles/edge/players/rollout.h"
 #include "roles/edge/stream/track_set.h"
 #include "transport/content_key_cache.h"
@@ -37,6 +38,10 @@ struct EdgeContext {
   }
   template <typename Message>
   void send_message(PeerIndex peer, const Message& message) {
+    if constexpr (std::same_as<Message, EdgeStatus> || std::same_as<Message, TrackSwitch>) {
+      if (server.get_peer(peer).is_provisional)
+        return server.send_message(peer, encode_control_message(remove_access(message)));
+    }
     server.send_message(peer, encode_control_message(message));
   }
   [[nodiscard]] double get_weight(PeerIndex peer) const {

@@ -100,6 +100,28 @@ class ChannelTest : public testing::Test, public ChannelListener, public MetricS
   int reply_count = 0;
 };
 
+TEST_F(ChannelTest, ChannelThatOpensInACatchUpIsCheckedBeforeItsFirstLaterMessage) {
+  const std::uint64_t viewer_id = config.keys->derive_viewer_id("viewer");
+  for (const bool is_revoked : {false, true}) {
+    restart_server();
+    create_client(PeerRole::viewer, valid_token);
+    requests.clear();
+    *config.is_catching_up = true;
+    server->set_revoked_viewers(is_revoked ? std::set<std::uint64_t>{} : std::set{viewer_id});
+    exchange_message("first");
+    server->close_idle_channels(now);
+    EXPECT_TRUE(server->get_peer(0).is_provisional);
+    EXPECT_THAT(requests, ElementsAre("first"));
+
+    *config.is_catching_up = false;
+    server->set_revoked_viewers(is_revoked ? std::set{viewer_id} : std::set<std::uint64_t>{});
+    exchange_message("second");
+    EXPECT_FALSE(server->get_peer(0).is_provisional);
+    EXPECT_EQ(requests.size(), is_revoked ? 1 : 2);
+    EXPECT_EQ(client->is_denied(), is_revoked);
+  }
+}
+
 TEST_F(ChannelTest, DeliversMessagesAndIdentifiesThePeer) {
   exchange_message("first");
   exchange_message("second");

@@ -46,7 +46,9 @@ void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlM
   if (const RepairRequest* repair = find_repair_request(message)) {
     if (const EdgeTrack* track = context_.tracks.find_track(repair->track_id)) {
       handle_repair_request(context_, sessions_, now, peer, *repair,
-                            matches_.get_last_servable_sequence(*track));
+                            context_.server.get_peer(peer).is_provisional
+                                ? SequenceNumber{}
+                                : matches_.get_last_servable_sequence(*track));
     }
   }
   if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
@@ -103,7 +105,10 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   std::optional<StreamError> refusal = error;
   if (has_match_ended(update)) {
     sessions_.apply_event(now, peer, event::Dequeue{});
-    refusal = StreamError::ended;
+    // An edge that is catching up may have missed `start-match`. A player that names its match
+    // can tell that from the serial.
+    if (update.match || !context_.server.get_peer(peer).is_provisional)
+      refusal = StreamError::ended;
   } else if (track != nullptr && update.is_leaving) {
     return track;
   } else if (track != nullptr && track->stream != nullptr &&
@@ -300,7 +305,9 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   session.match = update.match;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
-  if (session.has_lease() || !update.is_home ||
+  const bool is_provisional = context_.server.get_peer(peer).is_provisional;
+  if (is_provisional) update.direct_mask &= session.direct_mask;
+  if (session.has_lease() || !update.is_home || is_provisional ||
       !context_.rollout.admits_account(context_.server.get_peer(peer).id)) {
     sessions_.apply_event(now, peer, event::Dequeue{});
   } else {
