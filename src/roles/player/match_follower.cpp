@@ -45,7 +45,9 @@ class MatchFollower final : public Player, PlayerOutput {
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
     if (std::exchange(is_session_obsolete_, false)) return end_session(now);
-    if (session_->is_outside_rollout()) leave_rollout(now);
+    if (session_->is_outside_rollout()) return leave_rollout(now);
+    // A session that has just been denied has no further timeout.
+    if (has_new_account_) try_change_account(now);
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {

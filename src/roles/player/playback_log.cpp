@@ -178,6 +178,7 @@ void PlaybackLog::expire_overlap(TimePoint now) {
 void PlaybackLog::clear_position() {
   has_discontinuity_ |= std::exchange(is_position_inherited_, false);
   position_ = {};
+  left_position_.reset();
   late_end_ = unbounded_end;
 }
 
@@ -205,10 +206,20 @@ bool PlaybackLog::precedes_match(TrackId track_id, SequenceNumber sequence) cons
 void PlaybackLog::select_track(TrackId track_id) {
   if (track_id != track_id_) {
     // No server knows which chunk of the previous session's track precedes the new one's first.
-    if (is_position_inherited_) emit_gap(position_);
+    if (is_position_inherited_) {
+      emit_gap(position_);
+      left_position_ = {track_id_, position_};
+    }
+    const std::optional<TrackPosition> left_position = left_position_;
     clear_position();
     can_switch_ = is_in_gap_ = false;
     track_id_ = track_id;
+    if (left_position && left_position->track_id == track_id) {
+      late_end_ = position_ = left_position->sequence;
+      is_position_inherited_ = true;
+    } else {
+      left_position_ = left_position;
+    }
   }
   if (const auto rendition = pending_renditions_.extract(track_id)) {
     can_switch_ = rendition.mapped().can_switch;
@@ -237,6 +248,7 @@ void PlaybackLog::advance_position(SequenceNumber sequence) {
   released_sequences_[track_id_] = sequence;
   position_ = sequence.get_next();
   is_position_inherited_ = false;
+  left_position_.reset();
 }
 
 void PlaybackLog::add_range(SequenceNumber first, SequenceNumber end, SkipCause cause) {
@@ -256,6 +268,7 @@ void PlaybackLog::emit_skips(const MissedRange& range) {
 
 void PlaybackLog::emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause cause) {
   if (is_closed_) return;
+  if (track_id == track_id_) left_position_.reset();
   ++counters_.skipped_count;
   ++counters_.evidence_counts.at(static_cast<std::size_t>(cause.evidence));
   counters_.refused_skip_count += cause.reason == SkipReason::refused ? 1 : 0;

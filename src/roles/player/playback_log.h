@@ -99,6 +99,11 @@ class PlaybackLog {
   // `requests` have only a track and a position. This adds those of the open ranges.
   [[nodiscard]] std::vector<IndexRequest> complete_index_requests(
       std::vector<IndexRequest> requests) const;
+  struct TrackPosition {
+    TrackId track_id;
+    SequenceNumber sequence;
+  };
+
   void select_track(TrackId track_id);
   [[nodiscard]] bool is_repeated(SequenceNumber sequence) const;
   // Accounts for the sequence numbers between position_ and `sequence`, which no session has
@@ -133,6 +138,8 @@ class PlaybackLog {
   std::map<TrackId, SequenceNumber> resume_sequences_;    // Their values at the end of a session.
   std::optional<TimePoint> overlap_end_time_;  // Set while edges may still have those chunks.
   bool is_position_inherited_ = false;         // The present session has released nothing.
+  // An inherited position, while the track that has replaced it has had only gaps.
+  std::optional<TrackPosition> left_position_;
   bool has_discontinuity_ = false;  // The next played chunk does not continue the output.
   bool needs_keyframe_ = false;
   bool is_closed_ = false;  // The log ends before the first chunk that the output did not accept.

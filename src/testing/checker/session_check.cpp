@@ -258,12 +258,22 @@ class SessionChecker {
         get_deadline(chunk) > last.end_time) {
       return true;
     }
-    return session.previous_end_cause == SessionEnd::account_change &&
-           segment_ == session.segments.data() &&
+    return is_first_release_after_account_change(session) && segment_ == session.segments.data() &&
            (segment_->played_ranges.empty() ||
             chunk.sequence < segment_->played_ranges.front().first) &&
            get_catalog().find_index(chunk.sequence) <
                find_first_due_chunk(session, session.admission_time.value_or(never));
+  }
+
+  // True if only absences, in sessions that released nothing, lie between a change of account and
+  // `session`.
+  [[nodiscard]] bool is_first_release_after_account_change(const SessionRecord& session) const {
+    const auto is_empty = [&](const Segment& segment) {
+      return find_released_chunks(segment).empty();
+    };
+    const SessionRecord* first = &session;  // Sessions are ordered by node and join time.
+    while (first->is_rejoin && std::ranges::all_of(first[-1].segments, is_empty)) --first;
+    return first->previous_end_cause == SessionEnd::account_change;
   }
 
   // False if the player need not release `chunk` in this session: another session of its process

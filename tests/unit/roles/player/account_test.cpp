@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "small_cluster.h"
+#include "wire/jwt_encoding.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -13,6 +14,10 @@ TestNode& add_player(SmallCluster& cluster, const std::string& account) {
   TestNode& player = cluster.add_player();
   cluster.run_for(100ms);
   return player;
+}
+
+std::string make_jwt(const std::string& subject) {
+  return "e30." + encode_base64url(to_byte_view(R"({"sub":")" + subject + R"("})")) + ".signature";
 }
 
 bool is_playing(SmallCluster& cluster, const TestNode& player) {
@@ -86,6 +91,23 @@ TEST(AccountTest, DenialOfAHandshakeFromBeforeTheAdmissionIsNotReportedInALaterO
     cluster.run_for(5s);
     EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
   }
+}
+
+TEST(AccountTest, DenialOfThePreviousAccountDoesNotDelayTheNextOne) {
+  SmallCluster cluster{{}, 30, 0};
+  TestNode& player = add_player(cluster, make_jwt("revoked"));
+  cluster.run_for(3s);
+  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  const std::uint64_t viewer_id = cluster.get_keys().derive_viewer_id(make_jwt("revoked"));
+  for_each_edge(cluster, [&](edge::Edge& edge) { edge.set_revoked_viewers({viewer_id}); });
+  cluster.run_for(4s);
+  dynamic_cast<Player&>(*player.node).set_token(make_jwt("valid"));
+  cluster.run_for(50ms);
+  player.notices.clear();
+  player.filter_datagram = nullptr;
+  cluster.run_for(1200ms);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::admitted));
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
 }
 
 TEST(AccountTest, LimitStopsTheNewestStreamButNoReplacementOfACrashedOne) {

@@ -70,6 +70,24 @@ TEST_F(PlaybackLogTest, CountsTheSkipsBetweenTwoSessions) {
   EXPECT_EQ(log.get_counters().skipped_count, 2);
 }
 
+TEST_F(PlaybackLogTest, LogsTheChunksBetweenSessionsIfAnotherTrackHasHadOnlyAGap) {
+  play_sequence(1, 4);
+  log.end_session(infinite_future);
+  log.report_gap(other_stream, make_sequence(1, 2));
+  log.end_session(infinite_future);
+  play_sequence(1, 7);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "gap 1:2", "skip 1:5", "skip 1:6",
+                                  "discontinuity 1:7"));
+}
+
+TEST_F(PlaybackLogTest, LogsNoChunkBetweenSessionsOnceAnotherTrackHasPlayed) {
+  play_sequence(1, 4);
+  log.end_session(infinite_future);
+  log.play_chunk(other_stream, {}, {.sequence = make_sequence(1, 2)});
+  play_sequence(1, 7);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "discontinuity 1:2", "play 1:7"));
+}
+
 TEST_F(PlaybackLogTest, LaterSessionResolvesTheEpochsOfARangeOnce) {
   play_sequence(1, 4);
   log.pass_range(stream, make_sequence(1, 5), make_sequence(5, 0));

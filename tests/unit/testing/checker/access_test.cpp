@@ -466,6 +466,30 @@ TEST_F(AccessTest, NewAccountMustNotSkipEarlyAfterItsFirstChunk) {
   EXPECT_EQ(finish_at(5400ms)["skip_before_deadline"], 1);
 }
 
+TEST_F(AccessTest, ChunksBeforeTheNewAccountsFirstOneMayBeSkippedAfterAnAbsence) {
+  description.grace_period = 3s;
+  description.nodes[player].outages = {{5300ms, 10s, OutageKind::pause}};
+  const auto count_early_skips = [&](bool has_played) {
+    change_account_at_5_s();
+    const auto exchange_update = [&](RunTime now) {
+      trace_message(player, now, Direction::sent, edge,
+                    PlayerUpdate{.send_time = now, .player_id = 2});
+      trace_message(player, now + path_rtt, Direction::received, edge,
+                    EdgeStatus{.echoed_send_time = now, .is_admitted = true});
+    };
+    exchange_update(5100ms);
+    if (has_played) play_chunks(player, 45, 46, 700ms);
+    exchange_update(10s);
+    report_notice(10s + path_rtt, PlayerNotice::admitted);
+    skip_chunks(10200ms, has_played ? 46 : 45, 100);
+    play_chunks(player, 100, 101);
+    return finish_at(10300ms)["skip_before_deadline"];
+  };
+  EXPECT_EQ(count_early_skips(false), 0);
+  SetUp();
+  EXPECT_GT(count_early_skips(true), 0);
+}
+
 TEST_F(AccessTest, ChunksBetweenTwoAccountsMustBeLogged) {
   change_account_at_5_s();
   play_chunks(player, 50, 60);
