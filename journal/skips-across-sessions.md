@@ -30,3 +30,35 @@ Three versions of the test passed without the fix, because an admission discards
 
 In 101100690, an edge admitted a restarted player while joins were frozen and another player waited to rejoin. `restart_lost_admission` requires
 that, and `returning_player_overtaken` forbade it. The second rule now exempts a restart of the same account within the grace period.
+
+## An edge that is catching up
+
+In 100050038 the only origin is down for good, and the edge has been paused for 5 s. It then lacks a quorum for its
+[catch-up](bugs/timeout-counted-as-catch-up.md), and dropped every viewer's connect until the end of the run. Returning players logged only a gap, although the edge knew the chunks. We first
+suspected an oversized status and then the egress limit; the packets never reached the role.
+
+| Option | Verdict |
+|---|---|
+| Excuse it in the checker | The edge could have told the player |
+| Answer only players that wait | An admitted player would lose its session after the grace period, with a running edge. Not built |
+| A provisional channel (chosen) | The edge adopts leases and names chunks. It admits nobody, and sends no key, new stripe or overflow URL. It gives no denial and no `ended` that a missed control could have undone. The revocation is checked before the first message after the catch-up |
+
+The edge still drops connects for the first 500 ms, in which an ordinary catch-up ends. Of 100 new severe schedules from 101110000, with a long outage
+of the origins around a restart or a pause of the edges:
+
+| Schedules that break | Before | After |
+|---|---|---|
+| `join_unanswered` | 5 | 0 |
+| `session_ended` | 1 | 0 |
+| `skip_not_logged` | 8 | 6, of which 5 at a match's end and one [below](#a-return-to-edges-without-the-chunk) |
+| `delivered_chunk_skipped` | 0 | 1 |
+
+## Changes of account
+
+| Seeds | Trace | Fix |
+|---|---|---|
+| 100060782, 101102298, 101103018 | The new account is admitted to a rendition that has stopped, logs a gap, and switches to the previous account's track. The log had dropped that track's position | It keeps the position until another track has played or skipped |
+| 100063435 | The old session is denied while it reconnects to report its counts. It has no further timeout, so the new account waited for the whole 2 s, without a gap | The change follows the tick that stops the session |
+
+With the first fix, 101103018 logged those chunks after an absence in which the new account had released nothing, and the checker judged their
+timing. It now treats them as any other chunks between two accounts.

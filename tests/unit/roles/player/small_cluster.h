@@ -114,6 +114,9 @@ class SmallCluster {
   void shut_down_origin(std::size_t index);
   void restart_edge(std::size_t index);
   void restart_edges();
+  void set_edges_catching_up(bool is_catching_up) {
+    for (auto& [edge, config] : edge_configs_) *config.is_catching_up = is_catching_up;
+  }
   void erase_saved_stream_names() {
     for (auto& [edge, config] : edge_configs_) config.stream_names.clear();
   }
