@@ -71,8 +71,7 @@ void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track
 
 void add_key_of_ended_match(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
                             const PlayerUpdate& update, EdgeStatus& status) {
-  const std::optional<MatchId>& match = context.server.get_peer(peer).match;
-  if (!update.missing_key_id || !match || is_break(*match)) return;
+  if (!update.missing_key_id) return;
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
   const auto chunk = std::ranges::find(chunks, *update.missing_key_id, [](const auto& entry) {
     return entry.second.get_header().key_id;
@@ -80,10 +79,16 @@ void add_key_of_ended_match(const EdgeContext& context, PeerIndex peer, const Ed
   if (chunk == chunks.end()) return;
   const IndexRecord* span = context.index->get_chain(track.id).find_record(chunk->first);
   // Without a record of the end, the leader may still use the key in the break.
-  if (span == nullptr || span->match != *match ||
-      context.index->find_match_end(track.id, *match, chunk->first) == nullptr) {
+  if (span == nullptr || is_break(span->match) ||
+      context.index->find_match_end(track.id, span->match, chunk->first) == nullptr) {
     return;
   }
+  // Any request with a valid token moves Peer::match to the break, but not the lease's match.
+  const Peer& viewer = context.server.get_peer(peer);
+  const std::optional<Lease> lease = context.config.keys->open_lease(update.lease);
+  const bool was_admitted = lease && lease->viewer_id == viewer.id && lease->expiry != 0us &&
+                            lease->match.covers_match(span->match);
+  if (viewer.match != span->match && !was_admitted) return;
   if (const ContentKey* key = context.content_keys->find_key(track.id, *update.missing_key_id))
     status.keys.push_back(*key);
 }

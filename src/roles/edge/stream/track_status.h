@@ -11,7 +11,7 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
 void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
               const PlayerUpdate& update, EdgeStatus& status);
 // Adds the key of update.missing_key_id if it opens only chunks of the ended match for which `peer`
-// was authorized.
+// is authorized, or update.lease proves an admission.
 void add_key_of_ended_match(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
                             const PlayerUpdate& update, EdgeStatus& status);
 
