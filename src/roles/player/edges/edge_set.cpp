@@ -18,6 +18,12 @@ std::int64_t count_handshake_round_trips(const EdgeConnection& edge, Transport t
   return transport == Transport::tcp ? 2 : 1;
 }
 
+// True if the edge has answered the start of a browser's handshake, which has not ended.
+bool is_connecting(const EdgeConnection& edge) {
+  return edge.get_network().is_reachable(edge.get_server_address()) &&
+         !edge.get_network().is_connected(edge.get_server_address());
+}
+
 }  // namespace
 
 EdgeSet::EdgeSet(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
@@ -48,12 +54,10 @@ std::vector<Site> EdgeSet::add_kept_sites(TimePoint now, std::vector<Site> sites
     const bool may_answer_join =
         !lease_.is_active() &&
         now - std::max(edge.receive_time, edge.get_cookie_time()) < channel_idle_timeout;
-    const bool is_connecting = edge.get_network().is_reachable(edge.get_server_address()) &&
-                               !edge.get_network().is_connected(edge.get_server_address());
     const bool is_sending =
         edge.has_keys() && edge.granted_mask != 0 && now - edge.data_time < min_replacement_silence;
     if ((is_sending ||
-         (is_fallback && (edge.held_mask != 0 || may_answer_join || is_connecting))) &&
+         (is_fallback && (edge.held_mask != 0 || may_answer_join || is_connecting(edge)))) &&
         sites.size() < max_edge_link_count &&
         std::ranges::count(sites, edge.site.id, &Site::id) == 0) {
       sites.insert(sites.end() - 1, edge.site);
@@ -110,13 +114,19 @@ void EdgeSet::resume_handshake(TimePoint now, const Site& site, ByteView cookie)
 void EdgeSet::promote_edge(TimePoint now, EdgeConnection& edge) {
   edge.refusal_end_time = infinite_past;
   std::rotate(begin(), begin() + (&edge - &front()), end());
+  // The second edge may have failed, and a handshake that starts once that shows ends too late.
+  const bool lacks_second_edge = size() > 1 && !(*this)[1].has_keys();
   for (auto other = begin() + 1; other != end(); ++other) {
+    const bool resumes_handshake = lacks_second_edge && other->is_home && !other->has_keys();
     // The next update ends the join there, on a channel that the first repairs may need. A
     // handshake or a stalled connection still holds requests to join.
     if (!other->has_keys() || other->is_silent(now)) other->discard_channel();
     *other = {{static_cast<const Connection&>(*other), other->site}};
     other->is_home = other->has_keys();
     other->forget_requests();
+    if (!resumes_handshake) continue;
+    other->use_time = now;
+    other->send_hello();
   }
   for (EdgeConnection& other : *this) other.raise_initial_rtt(timeline_.get_stream().get_min_rtt());
 }
@@ -170,6 +180,8 @@ std::optional<TimePoint> EdgeSet::find_standby_failure_time(TimePoint now) const
   if (!lease_.is_active() || !front().has_keys() || front().is_silent(now)) return std::nullopt;
   std::optional<TimePoint> time;
   for (const EdgeConnection& edge : std::span{begin() + 1, end()}) {
+    // Losses that delay this handshake would delay that of a replacement too.
+    if (is_connecting(edge)) return std::nullopt;
     if (edge.is_open() ? !has_timed_out(now, edge) : !is_handshake_overdue(now, edge))
       return std::nullopt;
     time = std::max(time.value_or(infinite_past), now - edge.get_silence(now));
