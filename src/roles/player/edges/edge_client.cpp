@@ -98,7 +98,8 @@ void EdgeClient::probe_all_edges(TimePoint now) {
 Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
                                             ByteView datagram) {
   // An announced admission sets the clock, and may have waited as long as the unanswered requests.
-  Duration rtt_estimate = edge.get_rtt();
+  // get_rtt ignores round trips that are long enough to be a pause.
+  Duration rtt_estimate = std::max(edge.get_rtt(), lease_.is_active() ? 0us : edge.standing_rtt);
   if (!lease_.is_active() && edge.get_request_time() > edge.echo_time) {
     // On a reliable path, the replies that precede it have waited too.
     const bool is_queued = edge.get_path().is_reliable() && edge.echo_time != infinite_past;
@@ -627,6 +628,8 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
         !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
   }
   update.match = match_;
+  // After the end of the match, only the lease entitles the player to the key.
+  if (update.missing_key_id) update.lease = lease_.get_bytes();
   if (edge.is_home) {
     add_playback_report(now, edge, update);
     update.lost_stripe_count = std::exchange(lost_stripe_count_, 0);
