@@ -193,6 +193,11 @@ class PlayerImpl final : public Session {
   }
 
   void shut_down(TimePoint now) override {
+    if (!is_shut_down_ && lease_.is_active() && !notices_.find_session_denial()) {
+      for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
+        if (subscription != nullptr) subscription->release_overdue_chunks(now);
+      }
+    }
     is_shut_down_ = true;
     timeline_.get_log().release_held_skips(timeline_.get_stream());
     send_report(now);

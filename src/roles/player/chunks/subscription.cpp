@@ -33,6 +33,19 @@ void Subscription::expire_chunks(TimePoint now) {
   assembler_.abandon_chunks();
 }
 
+void Subscription::release_overdue_chunks(TimePoint now) {
+  SequenceNumber last_sequence;
+  for (const auto& [sequence, chunk] : assembler_.get_chunks()) {
+    if (chunk.header && sequence <= stream_.get_match_sequence() &&
+        stream_.get_deadlines().get_min_origin_time(sequence) <= now - settings_.playout_deadline) {
+      last_sequence = sequence;
+    }
+  }
+  if (!last_sequence.is_set()) return;
+  stream_.add_expired_sequence(last_sequence);
+  assembler_.release_chunks(now);
+}
+
 void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
   stream_.handle_status(now, status, rtt);
   start_.handle_status(now, status);

@@ -17,6 +17,9 @@ class Subscription {
   void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
   // Skips every chunk before the end that has not been verified.
   void expire_chunks(TimePoint now);
+  // Plays the verified chunks that may be past their deadline, and skips the missing ones before
+  // them. Their skips would otherwise wait until the deadline is certain.
+  void release_overdue_chunks(TimePoint now);
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
   // Returns the stripe, if `packet` completes one of this track.

@@ -109,6 +109,15 @@ class DeliveredStripesTest : public testing::Test, public PlayerOutput {
   std::vector<SequenceNumber> skipped;
 };
 
+TEST_F(DeliveredStripesTest, EndOfASessionPlaysAnOverdueChunkBehindAMissingOne) {
+  deliver_stripes(start.get_next(), 0, 20);
+  timeline.get_current().release_overdue_chunks(now + 1900ms);
+  EXPECT_THAT(skipped, ElementsAre());
+  timeline.get_current().release_overdue_chunks(now + 2s);
+  EXPECT_THAT(skipped, ElementsAre(start));
+  EXPECT_THAT(played, ElementsAre(start.get_next()));
+}
+
 TEST_F(DeliveredStripesTest, BitErrorsOfManyNodesAreLocatedWithoutAnAudit) {
   for (int node = 0; node < 30; ++node) deliver_stripes(start, node, node + 1, node % 3 == 0);
   pass_deadline();
