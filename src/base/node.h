@@ -91,6 +91,8 @@ class Network {
   // harness can record encrypted traffic. Production drivers ignore it.
   virtual void trace_message(Direction /*direction*/, const Address& /*peer*/,
                              ByteView /*plaintext*/) {}
+  // The same for each key that authenticates the stripe packets of `peer`.
+  virtual void trace_stripe_key(const Address& /*peer*/, const Key128& /*key*/) {}
 };
 
 using MetricLabels = std::vector<std::pair<std::string, std::string>>;  // Names and values.

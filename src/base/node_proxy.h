@@ -56,6 +56,9 @@ class NodeProxy : public Node, public Network {
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override {
     network_.trace_message(direction, peer, plaintext);
   }
+  void trace_stripe_key(const Address& peer, const Key128& key) override {
+    network_.trace_stripe_key(peer, key);
+  }
 
  private:
   Network& network_;

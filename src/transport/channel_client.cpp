@@ -149,6 +149,7 @@ bool ChannelClient::exchange_keys() {
              &connect_prefix_[lease_key_id_offset]);
   connect_prefix_[role_offset] = encode_role_byte(identity_->role);
   keys_ = derive_channel_keys(*transport_keys);
+  network_->trace_stripe_key(path_.address, keys_.tag_key);
   select_credential(1, lease_key ? CredentialKind::lease : CredentialKind::token);
   return true;
 }

@@ -113,6 +113,19 @@ std::optional<StripePacket> parse_stripe_packet(ByteView datagram) {
 
 bool StripePacket::is_first_half() const { return (flags & first_half_flag) != 0; }
 
+SequenceNumber StripePacket::expand_sequence(SequenceNumber reference) const {
+  const auto distance = static_cast<std::int16_t>(header.sequence.value - reference.value);
+  return {reference.value + static_cast<std::uint64_t>(distance)};
+}
+
+bool StripePacket::has_valid_tag(const Key128& tag_key, TrackId track_id,
+                                 SequenceNumber sequence) const {
+  StripeHeader whole_header = header;
+  whole_header.sequence = sequence;
+  whole_header.track_id = track_id;
+  return compute_tag(tag_key, flags, whole_header, data.size()) == tag;
+}
+
 void StripeReceiver::add_reference(SequenceNumber sequence) {
   if (sequence.get_epoch() > references_[0].get_epoch()) references_[1] = references_[0];
   const bool is_newest_epoch = sequence.get_epoch() >= references_[0].get_epoch();
@@ -125,11 +138,10 @@ std::optional<Stripe> StripeReceiver::receive_packet(const StripePacket& packet,
   StripeHeader header = packet.header;
   header.track_id = track_id_;
   const auto has_valid_tag = [&] {
-    return compute_tag(tag_key, packet.flags, header, packet.data.size()) == packet.tag;
+    return packet.has_valid_tag(tag_key, track_id_, header.sequence);
   };
   const auto expands_from = [&](SequenceNumber reference) {
-    const auto distance = static_cast<std::int16_t>(packet.header.sequence.value - reference.value);
-    header.sequence = {reference.value + static_cast<std::uint64_t>(distance)};
+    header.sequence = packet.expand_sequence(reference);
     return reference.is_set() && has_valid_tag();
   };
   if (!(packet.is_long ? has_valid_tag() : std::ranges::any_of(references_, expands_from))) {

@@ -99,6 +99,10 @@ struct StripePacket {
   ByteView data;  // References the datagram.
 
   [[nodiscard]] bool is_first_half() const;
+  // The sequence number with the packet's low 16 bits that is nearest to `reference`.
+  [[nodiscard]] SequenceNumber expand_sequence(SequenceNumber reference) const;
+  [[nodiscard]] bool has_valid_tag(const Key128& tag_key, TrackId track_id,
+                                   SequenceNumber sequence) const;
 };
 [[nodiscard]] std::optional<StripePacket> parse_stripe_packet(ByteView datagram);
 

@@ -11,6 +11,7 @@
 #include "testing/checker/play_timer.h"
 #include "testing/checker/player_supply.h"
 #include "testing/checker/sender_recorder.h"
+#include "testing/checker/stripe_keys.h"
 #include "testing/checker/supply.h"
 
 namespace fogrelay::checker {
@@ -21,6 +22,7 @@ constexpr Duration max_naming_interval = 1s;
 
 struct PlayerTrack {
   SequenceTracker chunks;
+  EpochReferences references;
   std::map<NodeIndex, SequenceNumber> edge_sequences;  // The highest that each edge has named.
   // When the highest named chunk rose. Only the first entry may be older than the playout deadline.
   std::vector<std::pair<RunTime, SequenceNumber>> naming_times{{-never, {}}};
@@ -69,6 +71,7 @@ class PlayerRecorder final : public SenderRecorder {
   using SenderRecorder::SenderRecorder;
 
   void record_join(RunTime now) override {
+    keys_.end_session();
     if (process_) {
       end_session(now);
     } else {
@@ -79,6 +82,10 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void record_account(std::uint32_t account_index) override { account_index_ = account_index; }
+
+  void record_stripe_key(const Address& peer, const Key128& key) override {
+    if (const auto sender = shard_.description.find_node(peer)) keys_.add_key(*sender, key);
+  }
 
   void record_silent_exit(RunTime now) override {
     if (!process_ || process_->session.segments.empty()) return;
@@ -105,7 +112,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   void record_receive(RunTime now, NodeIndex source, ByteView datagram) override {
     if (!process_) return;
-    const std::optional<StripeHeader> stripe = read_stripe_header(datagram);
+    const std::optional<StripePacket> stripe = parse_stripe_packet(datagram);
     if (stripe) record_stripe(now, source, *stripe, get_stripe_part(datagram));
     if (const auto update = parse_index_reply(datagram))
       shard_.record_span_receipts(now, node_, update->signed_records);
@@ -191,7 +198,8 @@ class PlayerRecorder final : public SenderRecorder {
   void record_skip(RunTime now, SequenceNumber sequence, SkipReason reason) override {
     if (!process_) return;
     const TrackId track = process_->track;
-    SkipRecord skip = describe_skip(now, track, sequence, reason);
+    const std::optional<SessionRecord>& previous = process_->expired_session;
+    SkipRecord skip = describe_skip(now, track, sequence, reason, previous ? &*previous : nullptr);
     process_->timer.add_skip(now);
     // After a rejoin, a second edge may name a part of the gap that the first did not know.
     const PlayerTrack& history = process_->tracks[track];
@@ -221,7 +229,7 @@ class PlayerRecorder final : public SenderRecorder {
          (session->end_cause == SessionEnd::absence && segment == &session->segments.back()))) {
       return record_skip(now, sequence, reason);
     }
-    SkipRecord skip = describe_skip(now, track, sequence, reason);
+    SkipRecord skip = describe_skip(now, track, sequence, reason, session);
     PlayerTrack& history = process_->tracks[track];
     if (segment == nullptr || history.is_released_earlier(sequence)) {
       return shard_.record.violations.add_violation(
@@ -274,10 +282,14 @@ class PlayerRecorder final : public SenderRecorder {
     return shard_.peers[index].role == Role::edge;
   }
 
-  SkipRecord describe_skip(RunTime now, TrackId track, SequenceNumber sequence, SkipReason reason) {
+  // `session` is that of the chunk, or null for the present one.
+  SkipRecord describe_skip(RunTime now, TrackId track, SequenceNumber sequence, SkipReason reason,
+                           const SessionRecord* session) {
+    const bool is_archived = session != nullptr && session->end_cause != SessionEnd::exit &&
+                             session->end_cause != SessionEnd::absence;
     SkipRecord skip =
         process_->contacts.describe_skip(shard_.description, node_, now, track, sequence);
-    skip.delivered = process_->supply.release_chunk(track, sequence);
+    skip.delivered = process_->supply.release_chunk(track, sequence, is_archived);
     trace_event({.time = now,
                  .event = "skip",
                  .sequence = sequence,
@@ -339,6 +351,11 @@ class PlayerRecorder final : public SenderRecorder {
     const RunTime join_time = std::max(now, session.join_time + 1us);  // It orders the sessions.
     session.end_time = now;
     session.end_cause = cause;
+    if (cause != SessionEnd::absence) {
+      if (session.admission_time) process_->supply.archive_deliveries();
+      // A player that is denied before its admission keeps its other channels.
+      if (session.admission_time || cause != SessionEnd::denial) keys_.end_session();
+    }
     close_join_request(now);
     process_->contacts.retain_packets();
     copy_evidence(session);
@@ -398,6 +415,17 @@ class PlayerRecorder final : public SenderRecorder {
     if (try_record_return()) record_answer(now);
   }
 
+  // A player that returns after the end of its match reports that end, and never that it waits.
+  void record_undeclared_absence(RunTime now) {
+    SessionRecord& session = process_->session;
+    const Duration grace_period = shard_.description.grace_period;
+    const std::optional<Period> absence = process_->contacts.find_absence(now, grace_period);
+    if (absence && session.admission_time.value_or(never) < absence->end &&
+        process_->previous_t0 < absence->start + grace_period) {
+      session.undeclared_absence = absence;
+    }
+  }
+
   // The gap that the player must log ends where contact resumed.
   bool try_record_return() {
     std::optional<SessionRecord>& session = process_->expired_session;
@@ -444,15 +472,22 @@ class PlayerRecorder final : public SenderRecorder {
                 std::max(process_->shortage_time, process_->supply.get_shortage_time(now))});
   }
 
-  void record_stripe(RunTime now, NodeIndex source, StripeHeader stripe, StripePart part) {
+  void record_stripe(RunTime now, NodeIndex source, const StripePacket& packet, StripePart part) {
     PlayerSupply& supply = process_->supply;
+    StripeHeader stripe = packet.header;
     const bool is_from_edge = is_edge(source);
     stripe.track_id = is_from_edge ? get_edge_stripe_track(stripe)
                                    : supply.get_subscription_track(stripe.session_id);
     PlayerTrack& track = process_->tracks[stripe.track_id];
     const bool is_latest_recent = track.naming_times.back().first >= now - max_naming_interval;
-    const SequenceNumber sequence = track.chunks.add_stripe(
+    const SequenceNumber estimate = track.chunks.get_sequence(
         stripe, is_from_edge ? track.edge_sequences[source] : SequenceNumber{}, is_latest_recent);
+    const std::optional<SequenceNumber> result =
+        keys_.find_sequence(source, packet, {stripe.track_id, estimate, track.references});
+    if (!result) return;
+    const SequenceNumber sequence = *result;
+    track.chunks.add_sequence(sequence);
+    track.references.add_sequence(sequence);
     const bool is_intact =
         is_from_edge || (supply.has_subscribed(source, stripe) &&
                          now < shard_.description.nodes[source].corruption_start_time);
@@ -482,6 +517,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   void record_named_chunk(RunTime now, TrackId track_id, SequenceNumber sequence) {
     PlayerTrack& track = process_->tracks[track_id];
+    track.references.add_sequence(sequence);
     auto& times = track.naming_times;
     if (sequence <= times.back().second) return;
     track.chunks.add_sequence(sequence);
@@ -566,6 +602,7 @@ class PlayerRecorder final : public SenderRecorder {
           std::min(status.track_id, shard_.description.get_lowest_track());
     }
     try_record_return();
+    if (status.stream_error == StreamError::ended) record_undeclared_absence(now);
     record_answer(now);
     // A status that was under way, or waited in a socket, may name a session that has expired.
     if (status.is_admitted && !process_->session.is_rejoin &&
@@ -722,6 +759,7 @@ class PlayerRecorder final : public SenderRecorder {
     return true;
   }
 
+  StripeKeys keys_;
   std::unique_ptr<Process> process_;
   std::uint32_t account_index_ = 0;  // Of the latest token.
   std::optional<StrayStream> stray_stream_;

@@ -126,9 +126,11 @@ void PlayerSupply::add_subscription_status(RunTime now, NodeIndex fog,
   }
 }
 
-DeliveredStripes PlayerSupply::release_chunk(TrackId track, SequenceNumber sequence) {
-  const auto epoch = deliveries_.find({sequence.get_epoch(), track});
-  if (epoch == deliveries_.end()) return {};
+DeliveredStripes PlayerSupply::release_chunk(TrackId track, SequenceNumber sequence,
+                                             bool is_archived) {
+  auto& deliveries = is_archived ? archived_deliveries_ : deliveries_;
+  const auto epoch = deliveries.find({sequence.get_epoch(), track});
+  if (epoch == deliveries.end()) return {};
   ChunkDelivery& delivery = epoch->second[sequence.value % epoch->second.size()];
   const auto age = static_cast<std::int16_t>(delivery.low_sequence - sequence.value);
   if (age < 0 || delivery.count == 0) return {};

@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <map>
+#include <utility>
 
 #include "testing/checker/packet_reader.h"
 #include "testing/checker/session_record.h"
@@ -46,6 +47,8 @@ class PlayerSupply {
   }
   // The subscriptions so far belong to another account or match.
   void discard_tickets() { session_tickets_ = {}; }
+  // So do the stripes so far.
+  void archive_deliveries() { archived_deliveries_ = std::exchange(deliveries_, {}); }
   // A stripe that was no repair has arrived on the subscription.
   void confirm_subscription(RunTime now, std::uint8_t session_id);
   // The track of the last ticket that was used with `session_id`.
@@ -63,7 +66,8 @@ class PlayerSupply {
   void add_subscription_status(RunTime now, NodeIndex fog, const SubscriptionStatus& status);
 
   // Returns what had arrived. A chunk that is too old to be known counts as complete.
-  DeliveredStripes release_chunk(TrackId track, SequenceNumber sequence);
+  // `is_archived` selects the stripes from before the last archive_deliveries.
+  DeliveredStripes release_chunk(TrackId track, SequenceNumber sequence, bool is_archived);
   // Of a chunk that is played at `now`, which also replaces an unknown time.
   [[nodiscard]] DeliveryTimes get_delivery_times(RunTime now, TrackId track,
                                                  SequenceNumber sequence) const;
@@ -125,6 +129,7 @@ class PlayerSupply {
   std::size_t restored_count_ = 0;
   // For the last few epochs and tracks: by sequence number, modulo the size.
   std::map<std::pair<std::uint32_t, TrackId>, std::array<ChunkDelivery, 128>> deliveries_;
+  decltype(deliveries_) archived_deliveries_;
 };
 
 }  // namespace fogrelay::checker

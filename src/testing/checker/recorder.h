@@ -43,6 +43,8 @@ class NodeRecorder {
   // The player process starts. Without a record_leave before it, a running one starts a new
   // session.
   virtual void record_join(RunTime /*now*/) {}
+  // Network::trace_stripe_key.
+  virtual void record_stripe_key(const Address& /*peer*/, const Key128& /*key*/) {}
   // The player gets a token of Account::index. Call it also before record_join, unless that is 0.
   virtual void record_account(std::uint32_t /*account_index*/) {}
   // The viewer leaves, or the player is killed or loses power. Call it before Node::shut_down.

@@ -196,6 +196,8 @@ struct SessionRecord {
   bool is_rejoin = false;         // It follows a session with a final_absence.
   // The time without an answered PlayerUpdate after which the player declared the session ended.
   std::optional<Period> final_absence;
+  // The same, if the player has played nothing since, but its match ended before it could declare.
+  std::optional<Period> undeclared_absence;
   bool has_returned =
       false;  // Contact resumed at end_time, and the player had time to log the gap.
   std::vector<Period> unanswered_joins;  // Those longer than answer_timeout.
@@ -243,6 +245,7 @@ struct SessionRecord {
     visit(21, self.end_cause);
     visit(22, self.previous_end_cause);
     visit(23, self.fog_play_time);
+    visit(24, self.undeclared_absence);
   }
 };
 

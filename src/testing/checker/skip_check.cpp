@@ -70,16 +70,23 @@ class SkipChecker {
         {skip_.time, session_.node, skip_.sequence, std::move(fault.detail), track_});
   }
 
+  // True if an absence has ended the session before the deadline. check_admission confirms a
+  // final_absence.
+  [[nodiscard]] bool has_session_expired() const {
+    const Duration grace_period = description_.grace_period;
+    if (session_.final_absence) return deadline_ > session_.final_absence->start + grace_period;
+    const std::optional<Period>& absence = session_.undeclared_absence;
+    return absence && deadline_ > absence->start + grace_period &&
+           measure_forced_absence(description_, record_, session_, *absence) > grace_period;
+  }
+
   // Returns the counter of the reason for which the player could not ask, or nullptr.
   [[nodiscard]] std::uint64_t* find_excuse_count() const {
     ExcuseCounts& excuses = record_.excuses;
     // Learning of the chunk and asking for it take one round trip each.
     const RunTime learning_time = deadline_ - 2 * skip_.path_rtt;
     if (!chunk_.is_t0_exact) return &excuses.unlocated_skip_count;
-    if (session_.final_absence &&
-        deadline_ > session_.final_absence->start + description_.grace_period) {
-      return &excuses.expired_session_skip_count;
-    }
+    if (has_session_expired()) return &excuses.expired_session_skip_count;
     const Period request_period{learning_time - reconnect_round_trip_count * skip_.path_rtt,
                                 deadline_};
     if (is_impaired(description_, session_.node, request_period) ||

@@ -42,6 +42,9 @@ class TcpPortSelector final : public Network {
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override {
     network_.trace_message(direction, peer, plaintext);
   }
+  void trace_stripe_key(const Address& peer, const Key128& key) override {
+    network_.trace_stripe_key(peer, key);
+  }
 
  private:
   struct EdgePorts {

@@ -49,6 +49,7 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
     if (dormant == sources_.end()) return;
     remove_source(now, static_cast<std::size_t>(dormant - sources_.begin()));
   }
+  network_.trace_stripe_key(grant.address, grant.key);
   // A browser's handshake comes first.
   const TimePoint connect_time =
       network_.is_connected(grant.address) ? now : now + 3 * connect_interval_;

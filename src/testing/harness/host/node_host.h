@@ -78,6 +78,9 @@ class NodeHost final : private Network, private PlayerOutput {
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void send_from_alternate_port(const Address& destination, ByteView datagram) override;
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override;
+  void trace_stripe_key(const Address& peer, const Key128& key) override {
+    recorder_.record_stripe_key(peer, key);
+  }
   [[nodiscard]] std::optional<SendProgress> get_send_progress() const override;
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;

@@ -146,6 +146,20 @@ TEST_F(GracePeriodTest, ASessionMayEndOnlyAfterALongerFault) {
   EXPECT_EQ(json["timeline"][12]["waiting"], 1);
 }
 
+TEST_F(GracePeriodTest, ReturnAfterTheEndOfTheMatchExcusesSkipsOnlyAfterALongerFault) {
+  const auto return_after_fault = [&](RunTime fault_end_time) {
+    freeze_player(fault_end_time);
+    trace_message(player, 11s, Direction::sent, edge, PlayerUpdate{.send_time = 11s + 1h});
+    trace_message(player, 11s + path_rtt, Direction::received, edge,
+                  EdgeStatus{.echoed_send_time = 11s + 1h, .stream_error = StreamError::ended});
+    skip_chunks(13s, 105);
+    get_node(player).record_leave(13s);
+    return find_violations("skip")["no_edge_asked"];
+  };
+  EXPECT_EQ(return_after_fault(11s), 0);
+  EXPECT_EQ(return_after_fault(9s), 32);  // The chunks 73 to 104.
+}
+
 TEST_F(GracePeriodTest, ChangeOfAccountWhileWaitingExcusesOnlySkipsWithALaterDeadline) {
   freeze_player(11s);
   exchange_update(11s, false);
