@@ -672,7 +672,7 @@ model testers and a code review made at that commit.
 - [overflow-recording-never-restarts](bugs/overflow-recording-never-restarts.md): An overflow URL with a recording never played again after an error.
 - [overflow-repeats-its-last-seconds](bugs/overflow-repeats-its-last-seconds.md): A waiting page repeated its last 4 s indefinitely when the input of its rendition stopped.
 - [overflow-replays-stale-playlist](bugs/overflow-replays-stale-playlist.md): While all packagers were down, both pages repeated 10 s of the overflow.
-- [overflow-stalls-before-last-part](bugs/overflow-stalls-before-last-part.md): With open GOPs and a second language, the browser player's overflow can freeze for 5 s. *Open.*
+- [overflow-stalls-before-last-part](bugs/overflow-stalls-before-last-part.md): With open GOPs and a second language, the browser player's overflow could freeze for 5 s.
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
 - [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists changed their languages if a backup's PMT had another order.

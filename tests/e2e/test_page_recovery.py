@@ -39,9 +39,23 @@ SYNC_POSITION_SCRIPT = """
     class Hls {
         media = {currentTime: Number(process.argv[1])};
         latestLevelDetails = {edge: 30};
+        streamController = {getNextPart() {}};
+        audioStreamController = {getNextPart() {}};
         get liveSyncPosition() { return 29; }
     }
     console.log(createHlsPlayer(Hls, {}).liveSyncPosition);"""
+# Two segments with parts of 0.32, 0.32, 0.32 and 0.08 s.
+NEXT_PART_SCRIPT = """
+    const [loadedCount, selectedIndex] = process.argv.slice(1).map(Number);
+    class Hls {
+        streamController = {getNextPart: () => selectedIndex};
+        audioStreamController = {getNextPart: () => selectedIndex};
+    }
+    const parts = [0, 1, 2, 3, 0, 1, 2, 3].map((index, position) =>
+        ({index, duration: index === 3 ? 0.08 : 0.32, loaded: position < loadedCount}));
+    const {streamController, audioStreamController} = createHlsPlayer(Hls, {});
+    const controllers = [streamController, audioStreamController];
+    console.log(controllers.map((controller) => controller.getNextPart(parts)).join(" "));"""
 DATES_SCRIPT = r"""
     const dates = new ContinuousDates();
     const formatSegment = (seconds) =>
@@ -139,6 +153,19 @@ def run_module(path, script, *arguments):
 def test_a_burst_of_segments_after_an_outage_is_no_stall(interval_s, expected_output):
     output = run_module("web/package/src/stall_detector.js", STALL_SCRIPT, interval_s)
     assert output == expected_output
+
+
+@pytest.mark.parametrize(
+    ("loaded_count", "selected_index", "expected_index"),
+    [(3, 4, 3), (2, 4, 2), (4, 4, 4), (1, 4, 4), (0, 4, 4), (0, 0, 0), (8, -1, -1)],
+)
+def test_last_part_of_a_segment_is_omitted_only_by_a_seek(
+    loaded_count, selected_index, expected_index
+):
+    output = run_module(
+        "web/player/hls_player.js", NEXT_PART_SCRIPT, loaded_count, f" {selected_index}"
+    )
+    assert output == f"{expected_index} {expected_index}"
 
 
 @pytest.mark.parametrize(("position_s", "expected_position_s"), [(7.7, 2.7), (3.1, 3.1)])

@@ -7,7 +7,6 @@ import time
 import pytest
 from cdn import start_cache, start_packager
 from media_streams import SMALL_CLUSTER, encode_stream, hash_frames, read_frames, start_http_player
-from open_bugs import OpenBugError
 from processes import wait_for_value, wait_until
 from test_packager import send_viewers_to_cache
 from test_packager_history import fetch_resource
@@ -25,6 +24,16 @@ LOADER_SCRIPT = """
         const part = {index: name % 10, independent: name % 10 % 3 === 0};
         new Loader().load({url: `${name}.m4s`, frag, part});
     }"""
+# A playlist then lists the last part of a segment together with the first part of the next one.
+DELAY_PLAYLIST_SCRIPT = """
+    const {open, send} = XMLHttpRequest.prototype;
+    XMLHttpRequest.prototype.open = function (method, url, ...rest) {
+        this.awaitsLastPart = /_HLS_part=6/.test(url);
+        open.call(this, method, url, ...rest);
+    };
+    XMLHttpRequest.prototype.send = function () {
+        this.awaitsLastPart ? window.setTimeout(() => send.call(this), 420) : send.call(this);
+    };"""
 BLOCK_THREAD_SCRIPT = """
     window.setTimeout(function blockThread() {
         const endTime = performance.now() + 300 * Math.random();
@@ -76,8 +85,6 @@ def test_both_pages_play_open_gops_in_the_overflow(start_cluster, browser, tmp_p
         wait_for_frames(browser, 75)
 
 
-# Not strict: most runs have no freeze.
-@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="overflow-stalls-before-last-part.md")
 @pytest.mark.real_time
 @pytest.mark.slow
 @only_chromium
@@ -89,6 +96,7 @@ def test_overflow_with_a_second_language_does_not_freeze(start_cluster, browser,
     cluster = start_cluster(*SMALL_CLUSTER, "--input", path)
     send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
     browser.open_player_page(cluster.description["web_player_url"])
+    browser.execute_script(DELAY_PLAYLIST_SCRIPT)
     wait_for_frames(browser, 25)
     wait_for_text(browser, "audio", "German")
     select_option(browser, "German")
@@ -96,8 +104,8 @@ def test_overflow_with_a_second_language_does_not_freeze(start_cluster, browser,
     end_time = time.monotonic() + 25
     while (start_time := time.monotonic()) < end_time:
         wait_for_frames(browser, 1)
-        if (freeze_s := time.monotonic() - start_time) >= 2.5:
-            raise OpenBugError(f"no frame was presented for {freeze_s:.1f} s")
+        freeze_s = time.monotonic() - start_time
+        assert freeze_s < 2.5, f"no frame was presented for {freeze_s:.1f} s"
 
 
 def test_decoder_starts_at_each_independent_part_of_the_packager(start_cluster, tmp_path):

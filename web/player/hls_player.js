@@ -2,6 +2,28 @@
 
 // At an underrun, the clock of the audio output can stop this far past the end of the playlist.
 const MAX_OVERRUN_SECONDS = 1;
+// The media of a part can end this long after its time in the playlist, because of reordered frames.
+const MAX_PART_LEAD_SECONDS = 0.5;
+
+/** @typedef {{index: number, duration: number, loaded: boolean}} Part */
+
+/**
+ * hls.js 1.7.5 selects a part by the end of its buffer, and thus omits the short last part of a segment if
+ * the next segment is listed. An open GOP then fails to decode: see journal/bugs/overflow-stalls-before-last-part.md.
+ * @param {Part[]} parts
+ * @param {number} selectedIndex
+ * @returns {number} The index of the first omitted part, or else `selectedIndex`.
+ */
+function findOmittedPart(parts, selectedIndex) {
+  if (parts[selectedIndex]?.index !== 0) return selectedIndex;
+  let omittedSeconds = 0;
+  for (let index = selectedIndex; index > 0 && omittedSeconds <= MAX_PART_LEAD_SECONDS; index--) {
+    const previousPart = parts[index - 1];
+    if (previousPart?.loaded) return index;
+    omittedSeconds += previousPart?.duration ?? 0;
+  }
+  return selectedIndex;
+}
 
 /**
  * Returns a player that stays at the end of a playlist that has stopped growing. hls.js would seek
@@ -18,7 +40,13 @@ export function createHlsPlayer(Hls, config) {
       return overrunSeconds > 0 && overrunSeconds < MAX_OVERRUN_SECONDS ? null : super.liveSyncPosition;
     }
   };
-  return new Player(config);
+  const player = new Player(config);
+  for (const controller of [player.streamController, player.audioStreamController]) {
+    const getNextPart = controller.getNextPart.bind(controller);
+    controller.getNextPart = (/** @type {Part[]} */ parts, /** @type {unknown[]} */ ...rest) =>
+      findOmittedPart(parts, getNextPart(parts, ...rest));
+  }
+  return player;
 }
 
 /**
