@@ -393,6 +393,7 @@ class PlayerRecorder final : public SenderRecorder {
                             {ControlKind::revoke_accounts, process_->session.get_account()}, now)) {
       return add_eviction(now, "session_ended", "an admitted player was denied access");
     }
+    record_undeclared_absence(now);
     start_next_session(now, SessionEnd::denial);
   }
 
@@ -415,7 +416,7 @@ class PlayerRecorder final : public SenderRecorder {
     if (try_record_return()) record_answer(now);
   }
 
-  // A player that returns after the end of its match reports that end, and never that it waits.
+  // A player that returns to an ended match or a denial reports that, and never that it waits.
   void record_undeclared_absence(RunTime now) {
     SessionRecord& session = process_->session;
     const Duration grace_period = shard_.description.grace_period;

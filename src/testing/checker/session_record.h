@@ -196,7 +196,7 @@ struct SessionRecord {
   bool is_rejoin = false;         // It follows a session with a final_absence.
   // The time without an answered PlayerUpdate after which the player declared the session ended.
   std::optional<Period> final_absence;
-  // The same, if the player has played nothing since, but its match ended before it could declare.
+  // The same, if the player has played nothing since, and returned to an ended match or a denial.
   std::optional<Period> undeclared_absence;
   bool has_returned =
       false;  // Contact resumed at end_time, and the player had time to log the gap.

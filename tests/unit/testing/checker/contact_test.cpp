@@ -160,6 +160,19 @@ TEST_F(GracePeriodTest, ReturnAfterTheEndOfTheMatchExcusesSkipsOnlyAfterALongerF
   EXPECT_EQ(return_after_fault(9s), 32);  // The chunks 73 to 104.
 }
 
+TEST_F(GracePeriodTest, ReturnToADenialExcusesSkipsOnlyAfterALongerFault) {
+  description.commands = {{10s, ControlKind::revoke_accounts, false, {{player}}}};
+  const auto return_after_fault = [&](RunTime fault_end_time) {
+    freeze_player(fault_end_time);
+    get_node(player).record_notice(11s, PlayerNotice::access_denied);
+    skip_chunks(13s, 105);
+    get_node(player).record_leave(13s);
+    return find_violations("skip")["no_edge_asked"];
+  };
+  EXPECT_EQ(return_after_fault(11s), 0);
+  EXPECT_EQ(return_after_fault(9s), 32);
+}
+
 TEST_F(GracePeriodTest, ChangeOfAccountWhileWaitingExcusesOnlySkipsWithALaterDeadline) {
   freeze_player(11s);
   exchange_update(11s, false);
