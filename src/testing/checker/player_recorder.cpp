@@ -54,7 +54,8 @@ struct Process {
   PlayerSupply supply;
   PlayTimer timer;
   TrackMap<PlayerTrack> tracks;
-  TrackId track;  // Of the chunks and skips that it releases now.
+  TrackId track;          // Of the chunks and skips that it releases now.
+  RunTime switch_time{};  // When `track` last changed.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
   std::optional<RunTime> unanswered_time;  // The oldest join request without an answer.
   // The round trip of the first of the EdgeStatus messages that have all said to wait.
@@ -249,6 +250,7 @@ class PlayerRecorder final : public SenderRecorder {
     }
     trace_event({.time = now, .event = "rendition", .value = track.value});
     process_->track = track;
+    process_->switch_time = now;
   }
 
   void record_notice(RunTime now, PlayerNotice notice) override {
@@ -468,9 +470,11 @@ class PlayerRecorder final : public SenderRecorder {
     std::vector<Segment>& segments = session.segments;
     if (!segments.empty() && segments.back().track == process_->track) return segments.back();
     if (!segments.empty()) copy_reported_gap(segments.back());
-    return segments.emplace_back(
-        Segment{process_->track, now,
-                std::max(process_->shortage_time, process_->supply.get_shortage_time(now))});
+    return segments.emplace_back(Segment{
+        .track = process_->track,
+        .start_time = now,
+        .shortage_time = std::max(process_->shortage_time, process_->supply.get_shortage_time(now)),
+        .switch_time = process_->switch_time});
   }
 
   void record_stripe(RunTime now, NodeIndex source, const StripePacket& packet, StripePart part) {

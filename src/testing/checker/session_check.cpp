@@ -150,6 +150,8 @@ class SessionChecker {
       std::size_t first_index = released.empty() ? chunks.size() : released.data() - chunks.data();
       if (index == 0) {
         first_index = std::min(first_index, find_first_due_chunk(session, admission_time));
+      } else if (released.empty() && is_left_after_stop(session.segments[index - 1])) {
+        first_index = find_latest_start(get_catalog(), segment_->switch_time);
       } else if (released.empty()) {
         first_index =
             std::ranges::partition_point(
@@ -162,6 +164,19 @@ class SessionChecker {
           session,
           {first_index, released.empty() ? SequenceNumber{} : released.back().sequence, span.end});
     }
+  }
+
+  // True if the player gave a gap notice after the last chunk that the track of `previous` had
+  // before the switch. The next track then starts like a join, and not where that one ends.
+  [[nodiscard]] bool is_left_after_stop(const Segment& previous) const {
+    const ReleasedChunks released = find_released_chunks(previous);
+    if (released.empty() ||
+        !std::ranges::binary_search(previous.reported_gaps, previous.played_ranges.size())) {
+      return false;
+    }
+    const ChunkCatalog& catalog = catalogs_[previous.track.value];
+    const std::size_t next_index = catalog.find_index(released.back().sequence.get_next());
+    return next_index == catalog.chunks.size() || catalog.chunks[next_index].follows_gap;
   }
 
   void check_switch(const SessionRecord& session, const Segment& previous,

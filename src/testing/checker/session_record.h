@@ -151,6 +151,7 @@ struct Segment {
   std::vector<SkipRecord> skips;             // In the order of logging.
   // For each gap with a PlayerNotice::gap: the number of played_ranges before it.
   std::vector<std::uint64_t> reported_gaps;
+  RunTime switch_time{};  // When the player named the track.
 
   [[nodiscard]] bool has_played(SequenceNumber sequence) const {
     const auto range = std::ranges::lower_bound(played_ranges, sequence, {}, &SequenceRange::last);
@@ -163,6 +164,7 @@ struct Segment {
     visit(4, self.played_ranges);
     visit(5, self.skips);
     visit(6, self.reported_gaps);
+    visit(7, self.switch_time);
   }
 };
 

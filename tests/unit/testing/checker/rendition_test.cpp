@@ -193,6 +193,35 @@ TEST_F(RenditionTest, ChunksStayDueAfterASwitchThatReleasesNothing) {
   EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 68}}));
 }
 
+// The high track stops from 10 s to 30 s. The player switches at 20 s, and releases nothing more.
+class EmptySwitchTest : public RenditionTest {
+ protected:
+  RuleCounts leave_after_switch(RunTime play_end_time, bool reports_gap, RunTime leave_time) {
+    start_run({10s, 30s});
+    play_track(high, 0s, play_end_time);
+    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
+    get_node(player).record_rendition(20s, low);
+    get_node(player).record_leave(leave_time);
+    return find_violations("skip");
+  }
+};
+
+TEST_F(EmptySwitchTest, TrackAfterAStoppedOneIsDueOnlyFromTheSwitch) {
+  EXPECT_THAT(leave_after_switch(10s, /*reports_gap=*/true, 21s), IsEmpty());
+}
+
+TEST_F(EmptySwitchTest, DetectsTheChunksAfterTheSwitch) {
+  EXPECT_TRUE(leave_after_switch(10s, /*reports_gap=*/true, 26s).contains("skip_not_logged"));
+}
+
+TEST_F(EmptySwitchTest, DetectsAnOmissionWithoutAGapNotice) {
+  EXPECT_TRUE(leave_after_switch(10s, /*reports_gap=*/false, 21s).contains("skip_not_logged"));
+}
+
+TEST_F(EmptySwitchTest, DetectsAnOmissionBeforeTheEndOfTheStoppedTrack) {
+  EXPECT_TRUE(leave_after_switch(9s, /*reports_gap=*/true, 21s).contains("skip_not_logged"));
+}
+
 TEST_F(RenditionTest, AuditsEachTrack) {
   start_run();
   get_recorder().record_audit(1s);
