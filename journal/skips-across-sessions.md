@@ -59,6 +59,7 @@ of the origins around a restart or a pause of the edges:
 |---|---|---|
 | 100060782, 101102298, 101103018 | The new account is admitted to a rendition that has stopped, logs a gap, and switches to the previous account's track. The log had dropped that track's position | It keeps the position until another track has played or skipped |
 | 100063435 | The old session is denied while it reconnects to report its counts. It has no further timeout, so the new account waited for the whole 2 s, without a gap | The change follows the tick that stops the session |
+| 100050574 | The checker's error. A player changed its account and restarted in the same instant, so two sessions had one join time. An unstable sort put the new process first, and it seemed to owe the old one's chunks | The end time breaks the tie |
 
 With the first fix, 101103018 logged those chunks after an absence in which the new account had released nothing, and the checker judged their
 timing. It now treats them as any other chunks between two accounts.

@@ -137,8 +137,9 @@ void merge_record(Record& total, Record shard) {
 }
 
 void sort_record(Record& record) {
+  // A process can start a session in the instant in which it exits and its successor joins.
   std::ranges::sort(record.sessions, {}, [](const SessionRecord& session) {
-    return std::pair{session.node, session.join_time};
+    return std::tie(session.node, session.join_time, session.end_time);
   });
   std::ranges::sort(record.observations, {}, [](const ChunkObservation& entry) {
     return std::tie(entry.track, entry.sequence, entry.source, entry.content, entry.time,
