@@ -42,11 +42,14 @@ SequenceNumber IndexWriter::find_match_end(TimePoint now, SequenceNumber predece
                                            SequenceNumber edge_sequence) const {
   const std::optional<BreakStart> start = config_.matches->find_break_start(span_.match.stream_id);
   if (!start || is_break(span_.match) || start->serial < span_.match.serial) return {};
+  // After two missed breaks, the time of the first command is unknown.
+  const bool is_later_break =
+      start->serial > span_.match.get_break().serial && edge_sequence.is_set();
   const LoggedChunk* first = nullptr;  // Of the break.
   for (const ChainLink& link :
        log_.get_track(track_id_).trace_chain(config_.cluster->settings, predecessor)) {
     if (link.chunk == nullptr || link.sequence <= edge_sequence ||
-        link.chunk->wall_time <= start->wall_time) {
+        (!is_later_break && link.chunk->wall_time <= start->wall_time)) {
       break;
     }
     first = link.chunk;

@@ -1,7 +1,5 @@
 #include "roles/player/match_end.h"
 
-#include <utility>
-
 namespace fogrelay::player {
 namespace {
 
@@ -26,12 +24,9 @@ void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStat
   // Both are chunks of the session's match.
   timeline_.get_stream().add_match_sequence(status.latest_sequence);
   timeline_.get_stream().add_expired_sequence(status.expired_sequence);
-  if (ended_match_)
-    timeline_.get_log().add_named_chunk({status.track_id, *ended_match_, status.expired_sequence});
 }
 
 bool MatchEnd::run_tick(TimePoint now) {
-  if (record_deadline_) return now >= *record_deadline_ || !expects_record(now);
   // The report of a break may arrive together with the admission to the next match.
   const PlayerLease& lease = client_.get_lease();
   if (lease.is_active() && report_time_ <= lease.get_admission_time()) report_time_.reset();
@@ -42,22 +37,17 @@ bool MatchEnd::run_tick(TimePoint now) {
     const SequenceNumber last = record->get_last_match_chunk();
     timeline_.set_match_end(now, last.is_set() ? last.get_next() : record->first_sequence);
   }
-  // Without a leader, the record comes later. The log then reports the last chunks as late skips.
   const bool is_complete = record != nullptr ? !timeline_.has_unreleased_chunks()
                                              : !timeline_.find_match_position().is_set();
-  if (!is_complete &&
-      now - (record_time_ ? *record_time_ : *report_time_) < settings_.playout_deadline) {
-    return false;
-  }
-  ended_match_ = timeline_.get_log().get_match();
+  // Until the record arrives, the match may have chunks that can still be repaired. After the
+  // timeout all of them have expired, and the log reports them as late skips.
+  const Duration timeout =
+      record == nullptr && expects_record(now) ? record_timeout : settings_.playout_deadline;
+  if (!is_complete && now - (record_time_ ? *record_time_ : *report_time_) < timeout) return false;
   timeline_.end_match(now);
   // A session that started in the break waits for the next match.
-  const TimePoint report_time = std::exchange(report_time_, std::nullopt).value_or(now);
-  if (record != nullptr || !expects_record(now)) return true;
-  // A recorder may stop at PlayerNotice::ended, so that notice waits for the last skips.
-  timeline_.get_assembler().set_paused(true);
-  record_deadline_ = report_time + record_timeout;
-  return false;
+  report_time_.reset();
+  return true;
 }
 
 bool MatchEnd::expects_record(TimePoint now) const {
@@ -65,8 +55,8 @@ bool MatchEnd::expects_record(TimePoint now) const {
   const bool has_input_stopped =
       timeline_.get_stream().get_status_bound() >
       timeline_.get_assembler().get_progress_time() + settings_.playout_deadline;
-  return client_.get_lease().is_active() && timeline_.get_log().awaits_match_end() &&
-         !has_input_stopped && now - settings_.playout_deadline < origin_contact_time_;
+  return client_.get_lease().is_active() && !has_input_stopped &&
+         now - settings_.playout_deadline < origin_contact_time_;
 }
 
 const IndexRecord* MatchEnd::find_end_record() const {

@@ -15,8 +15,10 @@ class MatchEnd {
   void handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
   // Returns true once the match has ended, and each of its known chunks is played or logged.
   [[nodiscard]] bool run_tick(TimePoint now);
-  // True while playback has ended, and the session only polls its edges for the record of the end.
-  [[nodiscard]] bool awaits_record() const { return record_deadline_.has_value(); }
+  // True if the record did not follow the report in time. Only edges can then have further chunks.
+  [[nodiscard]] bool is_record_overdue(TimePoint now) const {
+    return report_time_ && record_time_.value_or(now) - *report_time_ >= settings_.playout_deadline;
+  }
 
  private:
   // The index's record of the end of the player's match, or nullptr.
@@ -31,8 +33,6 @@ class MatchEnd {
   EdgeClient& client_;
   std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
   std::optional<TimePoint> record_time_;  // When the index first had the end.
-  std::optional<TimePoint> record_deadline_;
-  std::optional<MatchId> ended_match_;
   // Since when all reports have come from edges that reach an origin.
   TimePoint origin_contact_time_ = infinite_future;
 };

@@ -93,7 +93,7 @@ std::vector<MissedRange> MissedRanges::take_chunks(const StreamIndex& index,
 std::optional<MissedRange> MissedRanges::take_named_chunks(const MatchBound& bound) {
   const auto range = std::ranges::find_if(ranges_, [&](const MissedRange& candidate) {
     return candidate.track_id == bound.track_id && candidate.match == bound.match &&
-           candidate.first <= bound.sequence &&
+           !candidate.awaits_match_end && candidate.first <= bound.sequence &&
            candidate.first.get_epoch() == bound.sequence.get_epoch() &&
            bound.sequence.get_epoch() < candidate.end.get_epoch();
   });

@@ -104,8 +104,10 @@ void PlaybackLog::release_held_skips(const StreamInfo& stream) {
   log_missed_chunks();
 }
 
-void PlaybackLog::add_named_chunk(const MatchBound& bound) {
-  if (const auto range = missed_.take_named_chunks(bound)) emit_skips(*range);
+void PlaybackLog::add_named_chunk(TrackId track_id, SequenceNumber sequence) {
+  if (const auto range =
+          missed_.take_named_chunks({track_id, match_.value_or(MatchId{}), sequence}))
+    emit_skips(*range);
 }
 
 void PlaybackLog::set_rendition(const RenditionChange& rendition) {
@@ -180,10 +182,6 @@ void PlaybackLog::clear_position() {
   position_ = {};
   left_position_.reset();
   late_end_ = unbounded_end;
-}
-
-bool PlaybackLog::awaits_match_end() const {
-  return std::ranges::any_of(missed_.get_ranges(), &MissedRange::awaits_match_end);
 }
 
 bool PlaybackLog::has_played_media(const ChunkHeader& header) const {

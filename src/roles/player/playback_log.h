@@ -44,11 +44,7 @@ class PlaybackLog {
   // Logs the held skips, unless a verified chunk of `stream` suggests the end of the match.
   void release_held_skips(const StreamInfo& stream);
   // Call with each latest chunk that an edge names. It may be of an epoch that the player has left.
-  void add_named_chunk(TrackId track_id, SequenceNumber sequence) {
-    add_named_chunk({track_id, match_.value_or(MatchId{}), sequence});
-  }
-  // The same for any match. After end_match, the chunk must have expired.
-  void add_named_chunk(const MatchBound& bound);
+  void add_named_chunk(TrackId track_id, SequenceNumber sequence);
   // The output receives `rendition` before the next play, skip or gap of its track.
   void set_rendition(const RenditionChange& rendition);
 
@@ -74,8 +70,6 @@ class PlaybackLog {
   // No chunk is due until the next play or skip, because the match has ended or access is denied.
   void clear_position();
 
-  // True from end_match until the index has named the last chunk of that match.
-  [[nodiscard]] bool awaits_match_end() const;
   // True if the previous session has played, in another rendition, the start of that chunk.
   [[nodiscard]] bool has_played_media(const ChunkHeader& header) const;
   // True if the index puts `sequence` before the start of the match.

@@ -111,11 +111,6 @@ class PlayerImpl final : public Session {
     notices_.report_network_state(now, transport_, link_);
     notices_.report_denial(now);
     if (match_end_.run_tick(now)) return output_.report_notice(PlayerNotice::ended, {});
-    if (match_end_.awaits_record()) {
-      if (fog_.has_sources()) fog_.leave_all(now);
-      next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
-      return;
-    }
     if (!client_.is_discovery_complete())
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
     timeline_.run_tick(now);
@@ -136,7 +131,9 @@ class PlayerImpl final : public Session {
                           has_backlog(now) ||
                           (link_.awaits_measurement() && !timeline_.has_released() &&
                            !client_.is_discovery_complete());
-    if (can_use_fog() && !must_avoid_sources_) {
+    if (match_end_.is_record_overdue(now)) {
+      if (fog_.has_sources()) fog_.leave_all(now);
+    } else if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {
       fog_.run_tick(now, false);

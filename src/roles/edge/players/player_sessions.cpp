@@ -372,9 +372,14 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   if (status.is_unavailable || now < session.refusal_end_time) {
     status.referral_site_id = context_.referral_site_id;
   }
-  if (session.has_lease() && session.needs_start) status.start_sequence = session.start_sequence;
-  if (session.has_lease() || session.is_rejoining()) {
-    add_stream_position(context_, now, *session.track, status);
+  // A player logs each chunk that a status names, and an unsolicited one can follow its match.
+  const std::optional<MatchId>& match =
+      session.match ? session.match : context_.server.get_peer(peer).match;
+  const IndexRecord* span = context_.index->get_chain(session.track->id).find_newest_record();
+  if (!match || span == nullptr || match->covers_match(span->match)) {
+    if (session.has_lease() && session.needs_start) status.start_sequence = session.start_sequence;
+    if (session.has_lease() || session.is_rejoining())
+      add_stream_position(context_, now, *session.track, status);
   }
   if (!session.has_lease()) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);

@@ -86,7 +86,9 @@ TEST_F(MatchBoundaryTest, EdgeThatLacksTheControlAndTheEndRecordNamesNoChunkOfTh
   cluster.run_for(8s);
   for (TestNode* edge : cluster.get_edges()) {
     edge->filter_datagram = [this](const Address& source, Bytes& datagram) {
-      return !is_origin(source) || is_stripe_packet(datagram);
+      constexpr std::size_t min_size_with_record = 150;  // Above a status and a grant of keys.
+      return !is_origin(source) || is_stripe_packet(datagram) ||
+             datagram.size() < min_size_with_record;
     };
   }
   cluster.set_origin_serial(1);
@@ -95,6 +97,47 @@ TEST_F(MatchBoundaryTest, EdgeThatLacksTheControlAndTheEndRecordNamesNoChunkOfTh
   cluster.run_for(5s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_EQ(player.skipped_count, 0);
+}
+
+TEST_F(MatchBoundaryTest, PlayerPlaysALastChunkThatArrivesOver2SecondsAfterTheReport) {
+  TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  // The edges end the match and lose the origin, which ends it 1.5 s later.
+  set_edges_isolated(true);
+  cluster.set_edge_serials(1);
+  cluster.run_for(1500ms);
+  cluster.set_origin_serial(1);
+  const int played_count = player.played_count;
+  cluster.run_for(1100ms);
+  ASSERT_FALSE(player.notices.contains(PlayerNotice::ended));
+  set_edges_isolated(false);
+  cluster.run_for(6s);
+  EXPECT_GT(player.played_count, played_count);
+  EXPECT_EQ(player.released_count_at_end, count_chunks(9500ms));
+}
+
+TEST_F(MatchBoundaryTest, UnsolicitedStatusNamesNoChunkOfTheBreak) {
+  SmallCluster own_cluster{{}, 20, 0};
+  std::vector<TestNode*> players;
+  for (int count = 0; count < 3; ++count) players.push_back(&own_cluster.add_player());
+  own_cluster.run_for(8s);
+  TestNode& edge = *own_cluster.get_edges().front();
+  edge.filter_datagram = [&](const Address& source, Bytes&) {
+    return source == own_cluster.get_nodes().front().address;
+  };
+  const SequenceNumber last_sequence = players.front()->last_sequence;
+  own_cluster.advance_match("main", 1);
+  own_cluster.run_for(1s);
+  int status_count = 0;
+  edge.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<EdgeStatus>(&message);
+    if (status == nullptr) return;
+    ++status_count;
+    EXPECT_LE(status->latest_sequence, last_sequence.get_next());
+  };
+  own_cluster.set_input_rate_ratio(2);  // The overloaded edge asks its players to move.
+  own_cluster.run_for(4s);
+  EXPECT_GT(status_count, 0);
 }
 
 // The parameters are the edges' serial when the origin returns, and when it returns.
