@@ -20,9 +20,6 @@ constexpr std::size_t max_unaudited_count = 16;
 constexpr std::int64_t completion_lag_decay_count = 32;  // In chunks.
 constexpr double near_deadline_ratio = 0.65;
 constexpr Duration max_skip_uncertainty = 500ms;
-constexpr Duration skip_tick_margin = 15ms;
-constexpr Duration edge_clock_error = 5ms;
-constexpr Duration max_transit_credit = 50ms;  // A measured round trip may include retransmissions.
 
 // A chunk that plays at once borrows this buffer, which therefore stays in the processor's cache
 // however many players share the thread.
@@ -501,39 +498,25 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
   return true;
 }
 
-// A missing chunk's origin time is unknown. Each bound here is no earlier than it.
+// A missing chunk's origin time is unknown. Each bound here is no earlier than it. None counts on
+// a transit time, because a measured round trip is only an upper bound on that of the path.
 bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const {
   const auto& [sequence, chunk] = *entry;
   if (sequence <= stream_.get_expired_sequence()) return true;
   if (!is_certain(sequence, chunk)) return false;
   now -= stream_.get_disputed_step(now);
   const TimePoint cutoff_time = now - cluster_.settings.playout_deadline;
-  const Duration transit_time = std::min(stream_.get_min_rtt() / 2, max_transit_credit);
-  if (std::min(chunk.known_time - transit_time, chunk.announcement_time) <= cutoff_time)
-    return true;
+  if (std::min(chunk.known_time, chunk.announcement_time) <= cutoff_time) return true;
   if (sequence > stream_.get_verified_sequence()) return false;
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;
-    if (header) return now >= get_skip_time(sequence, *header);
+    if (!header) continue;
+    const std::optional<TimePoint> origin_time = stream_.get_origin_time(*header);
+    // A verified chunk waits for its key.
+    const Duration age = header->sequence == sequence ? 0us : header->predecessor_age;
+    return origin_time && *origin_time - age + stream_.get_clock_error() <= cutoff_time;
   }
   return false;
-}
-
-// The skip waits out the clock's error. If the successor would then be late, it comes sooner by up
-// to half a round trip, in which no request could be answered.
-TimePoint ChunkAssembler::get_skip_time(SequenceNumber sequence,
-                                        const ChunkHeader& successor) const {
-  const std::optional<TimePoint> origin_time = stream_.get_origin_time(successor);
-  if (!origin_time) return infinite_future;
-  const TimePoint successor_deadline = *origin_time + cluster_.settings.playout_deadline;
-  const Duration clock_error = stream_.get_clock_error();
-  if (successor.sequence == sequence) return successor_deadline + clock_error;  // It lacks its key.
-  const TimePoint latest_time = successor_deadline - successor.predecessor_age + clock_error;
-  const Duration max_advance =
-      std::clamp(std::min(stream_.get_min_rtt(), datagram_rtt_) / 2 - edge_clock_error, 0us,
-                 cluster_.settings.playout_deadline / 8);
-  return std::clamp(successor_deadline - clock_error - skip_tick_margin, latest_time - max_advance,
-                    latest_time);
 }
 
 // Two fog nodes can start repairs for a chunk that does not exist, but cannot make it skipped.

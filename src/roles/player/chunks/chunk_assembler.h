@@ -60,8 +60,6 @@ class ChunkAssembler {
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
   void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
-  // Only such a round trip bounds that of the path. Those over TCP may all include retransmissions.
-  void set_datagram_rtt(Duration rtt) { datagram_rtt_ = rtt; }
   // Plays and skips what is due.
   void release_chunks(TimePoint now);
   void run_tick(TimePoint now);
@@ -157,9 +155,6 @@ class ChunkAssembler {
   // True while the index may yet name the predecessor of the next epoch's first chunk.
   [[nodiscard]] bool awaits_epoch_start(TimePoint now);
   [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
-  // When to skip `sequence`. `successor` is the first verified chunk from `sequence` on.
-  [[nodiscard]] TimePoint get_skip_time(SequenceNumber sequence,
-                                        const ChunkHeader& successor) const;
   [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
   void skip_next(SkipReason reason, SkipEvidence evidence);
   void remove_chunk(ChunkMap::iterator entry);
@@ -194,7 +189,6 @@ class ChunkAssembler {
   TimePoint progress_time_ = infinite_past;
   Duration min_completion_lag_{};  // From the reference time. It decays upward.
   Duration max_delay_{};
-  Duration datagram_rtt_{};
 };
 
 }  // namespace fogrelay::player

@@ -188,7 +188,6 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_reply) edge.add_rtt_sample(rtt);
   if (is_reply) edge.standing_rtt = std::min(rtt, std::exchange(edge.last_rtt, rtt));
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
-  if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
   if (is_reply && status.takeover_age) lease_.record_takeover(send_time - *status.takeover_age);
   if (is_reply && send_time < edge.change_time) {

@@ -57,12 +57,14 @@ class SwitchRecorder final : PlayerOutput {
   void hold_keyframe() {
     timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
   }
-  void switch_track(bool has_gap, std::uint32_t later_chunk_count = 0, Duration start_age = {}) {
+  void switch_track(bool has_gap, std::uint32_t later_chunk_count = 0, Duration start_age = {},
+                    Duration rtt = 10ms) {
     EdgeStatus status = make_status(new_track, new_start_index);
+    status.echoed_send_time = now_.time_since_epoch() - rtt;
     status.latest_sequence.value += later_chunk_count;
     status.start_age = start_age;
     timeline_.switch_track(
-        now_, {old_track, SequenceNumber::from_parts(1, end_index), has_gap, status}, now_, 10ms);
+        now_, {old_track, SequenceNumber::from_parts(1, end_index), has_gap, status}, now_, rtt);
     timeline_.set_rendition({.track_id = new_track});
   }
   void run_for(Duration duration) {
@@ -191,6 +193,25 @@ TEST(TimelineTest, ReportsAGapOnceALateClockShowsThatThePlayedChunkWasOld) {
   recorder.deliver_reply(/*age=*/700ms, /*rtt=*/2300ms);
   recorder.run_for(20ms);
   EXPECT_EQ(recorder.get_events(), " track:1 1:10 gap");
+}
+
+// All chunks reach the origin when the reply leaves. Only its request was delayed.
+TEST(TimelineTest, InflatedRoundTripAdvancesNoSkip) {
+  for (const bool has_switch : {false}) {
+    SCOPED_TRACE(has_switch);
+    SwitchRecorder recorder{/*has_clock=*/false};
+    recorder.deliver_reply(/*age=*/0ms, /*rtt=*/800ms);
+    recorder.deliver_chunk(old_track, 10);
+    recorder.deliver_chunk(old_track, 12);
+    if (has_switch) {
+      recorder.switch_track(false, 0, {}, /*rtt=*/800ms);
+      recorder.deliver_chunk(new_track, new_start_index);
+    }
+    recorder.run_for(2s);
+    EXPECT_EQ(recorder.get_timeline().get_counters().skipped_count, 0);
+    recorder.run_for(20ms);
+    EXPECT_EQ(recorder.get_timeline().get_counters().skipped_count, 1);
+  }
 }
 
 TEST(TimelineTest, CountersCoverBothSubscriptions) {
