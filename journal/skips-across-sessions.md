@@ -63,3 +63,9 @@ of the origins around a restart or a pause of the edges:
 
 With the first fix, 101103018 logged those chunks after an absence in which the new account had released nothing, and the checker judged their
 timing. It now treats them as any other chunks between two accounts.
+
+## A return to edges without the chunk
+
+A player that returns after the grace period had to log every chunk whose deadline had passed, even one that no edge could name. In 101110095 the
+edges had restarted and the origins never returned. In 101103050 and 101120673 the edges were cut from the origins, and the account changed at the
+return. Each player logged a gap and every named chunk. The checker now accepts that, but only for a chunk that no edge named during the wait.

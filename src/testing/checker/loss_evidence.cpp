@@ -237,6 +237,18 @@ bool is_contact_lost(const RunDescription& description, const Record& record,
   });
 }
 
+bool is_return_position_lost(const RunDescription& description, const SessionRecord& session,
+                             RunTime t0) {
+  bool has_reply = false;
+  for (const ControlPacket& packet : find_packets(session, {session.end_time, never})) {
+    if (packet.is_sent || packet.is_handshake) continue;
+    if (!is_ever_unreachable(description.nodes[packet.edge], Role::origin, t0, session.end_time))
+      return false;
+    has_reply = true;
+  }
+  return has_reply;
+}
+
 bool is_handshake_lost(const RunDescription& description, const Record& record,
                        const SessionRecord& session, NodeIndex edge, Period period) {
   const Duration rtt = description.get_path_rtt(session.node, edge);

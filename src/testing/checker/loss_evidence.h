@@ -19,6 +19,10 @@ namespace fogrelay::checker {
 // ignored it. It need not ask in one retry interval before the first, or within 1 s after one.
 [[nodiscard]] bool is_contact_lost(const RunDescription& description, const Record& record,
                                    const SessionRecord& session, Period period);
+// True if a fault after `t0` had stopped, or cut from the origins, each edge that answered the
+// player at its return. Requires SessionRecord::has_returned.
+[[nodiscard]] bool is_return_position_lost(const RunDescription& description,
+                                           const SessionRecord& session, RunTime t0);
 // True if a hello or cookie was lost without which the handshake with `edge` would have finished
 // within `period`.
 [[nodiscard]] bool is_handshake_lost(const RunDescription& description, const Record& record,

@@ -432,12 +432,18 @@ class PlayerRecorder final : public SenderRecorder {
   // The gap that the player must log ends where contact resumed.
   bool try_record_return() {
     std::optional<SessionRecord>& session = process_->expired_session;
-    if (!session || !session->final_absence || session->has_returned) return false;
+    if (!session || !session->final_absence) return false;
+    const bool had_returned = session->has_returned;
     const RunTime return_time = process_->contacts.get_return_time();
-    session->has_returned =
+    session->has_returned |=
         return_time > session->final_absence->start + shard_.description.grace_period;
-    if (session->has_returned) session->end_time = return_time;
-    return session->has_returned;
+    if (!session->has_returned) return false;
+    if (!had_returned) session->end_time = return_time;
+    if (process_->session.is_rejoin) {
+      session->named_sequence =
+          process_->tracks[session->segments.back().track].naming_times.back().second;
+    }
+    return !had_returned;
   }
 
   // `logging_end_time` is when the player can log no more of the gap.

@@ -495,13 +495,20 @@ class SessionChecker {
 
   // Returns an empty string if the player could not have logged the chunk.
   std::string_view find_logging_fault(const SessionRecord& session, const CatalogChunk& chunk) {
-    if (session.has_returned) return "the player returned without logging the gap";
+    const bool has_gap =
+        std::ranges::binary_search(segment_->reported_gaps, segment_->played_ranges.size());
+    if (session.has_returned) {
+      if (!has_gap || chunk.sequence <= session.named_sequence ||
+          !is_return_position_lost(description_, session, chunk.t0)) {
+        return "the player returned without logging the gap";
+      }
+      ++record_.excuses.unheard_chunk_count;
+      return {};
+    }
     const Period last_period{session.end_time - max_timely_delay, session.end_time};
     if (is_ever_frozen(description_.nodes[session.node], last_period)) return {};
     // A player cannot name chunks of which it has not heard, but it can say that some are missing.
-    if (!std::ranges::binary_search(segment_->reported_gaps, segment_->played_ranges.size())) {
-      return "the player released nothing more, and reported no gap";
-    }
+    if (!has_gap) return "the player released nothing more, and reported no gap";
     if (chunk.sequence <= session.named_sequence)
       return "an edge, or 20 delivered stripes, named the chunk";
     const Period period{chunk.t0, session.end_time - description_.playout_deadline};

@@ -264,6 +264,25 @@ TEST_F(GracePeriodTest, AReturningPlayerMustLogTheGap) {
   EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 31}}));
 }
 
+TEST_F(GracePeriodTest, AReturningPlayerLogsOnlyAGapForChunksThatAFaultKeptFromItsEdge) {
+  const auto count_violations = [&](bool has_restart, bool has_gap, std::uint32_t named_index) {
+    freeze_player(11s);
+    description.nodes[edge].outages.clear();
+    if (has_restart) description.nodes[edge].outages = {{9s, 10s, OutageKind::crash}};
+    if (has_gap) get_node(player).record_notice(11s, PlayerNotice::gap);
+    receive_packet(player, 11s + path_rtt, edge);
+    exchange_update(11s, false);
+    get_node(player).record_notice(11s + path_rtt, PlayerNotice::waiting);
+    trace_message(player, 13s, Direction::received, edge,
+                  EdgeStatus{.latest_sequence = get_sequence(named_index)});
+    return find_violations("skip")["skip_not_logged"];
+  };
+  EXPECT_EQ(count_violations(true, true, 47), 0);
+  EXPECT_EQ(count_violations(true, true, 50), 3);
+  EXPECT_EQ(count_violations(true, false, 47), 31);
+  EXPECT_EQ(count_violations(false, true, 47), 31);
+}
+
 TEST_F(GracePeriodTest, AReturningPlayerMustSayThatItWaits) {
   freeze_player(11s);
   exchange_update(11s, false);
