@@ -109,6 +109,19 @@ bool ControlHistory::is_in_force(Control control, Role role, Period period) cons
   });
 }
 
+bool ControlHistory::is_break_enforced(Period period) const {
+  const bool has_origin = std::ranges::any_of(servers_, [&](const NodeDescription& server) {
+    return server.role == Role::origin && !is_failed_throughout(server, period.start, period.end);
+  });
+  const Period edge_period{period.start, has_origin ? period.end : description_.duration};
+  return std::ranges::any_of(list_periods({ControlKind::end_match}),
+                             [&](const ControlPeriod& entry) {
+                               return period.end < entry.undo_time &&
+                                      is_known(entry.command_index, Role::origin, period) &&
+                                      is_known(entry.command_index, Role::edge, edge_period);
+                             });
+}
+
 bool ControlHistory::is_known(std::size_t command_index, Role role, Period period) const {
   for (NodeIndex server = 0; server < servers_.size(); ++server) {
     if (servers_[server].role == role && knowledge_times_[command_index][server] > period.start &&

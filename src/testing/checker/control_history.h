@@ -43,6 +43,10 @@ class ControlHistory {
   [[nodiscard]] bool is_in_force(Control control, Role role, Period period) const;
   // True if each such server must have that command, or a later one, when `period` starts.
   [[nodiscard]] bool is_known(std::size_t command_index, Role role, Period period) const;
+  // True if `end-match` must be in force at the origins and the edges throughout `period`. While
+  // all origins have failed, only the edges can enforce it, so each that ever runs again must have
+  // it.
+  [[nodiscard]] bool is_break_enforced(Period period) const;
 
  private:
   [[nodiscard]] RunTime find_propagation_time(const ControlReceipt& receipt, NodeIndex server,

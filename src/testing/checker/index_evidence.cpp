@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 
 namespace fogrelay::checker {
@@ -11,7 +12,10 @@ namespace {
 constexpr std::int64_t request_round_trip_count = 7;
 // A retransmission timer that a lost packet has started may delay the requests of this period.
 constexpr Duration loss_effect_duration = 3s;
+constexpr std::size_t player_edge_count = 4;  // A player knows this many sites.
 constexpr Duration window_step = 500ms;
+// After a fault, for an election, a commit and an edge's handshake.
+constexpr Duration recovery_timeout = 10s;
 // An edge that crashes sooner after receiving a record need not have stored it.
 constexpr Duration storage_timeout = 1s;
 
@@ -40,6 +44,30 @@ RunTime find_receipt_time(const Record& record, NodeIndex node, Period period, T
       if (span->match_serial > match_serial) return time;
     }
     previous = span;
+  }
+  return never;
+}
+
+// When `edge` must have the record of the last `end-match` before `report_time`, because the
+// origins must have that control, and neither they nor the edge have had a recent fault.
+RunTime find_record_deadline(const RunDescription& description, const Record& record,
+                             const ControlHistory& controls, NodeIndex edge, RunTime report_time) {
+  std::optional<ControlPeriod> command;
+  for (const ControlPeriod& period : controls.list_periods({ControlKind::end_match})) {
+    if (period.start <= report_time) command = period;
+  }
+  // The records before that one can be lost with an origin's disk.
+  const bool has_lost_records = std::ranges::any_of(
+      record.access.disk_losses,
+      [&](const DiskLoss& loss) { return description.nodes[loss.server].role == Role::origin; });
+  if (!command || has_lost_records) return never;
+  for (RunTime time = command->start; time < description.duration; time += window_step) {
+    const Period period{time - recovery_timeout, time + enforcement_timeout};
+    if (controls.is_known(command->command_index, Role::origin, {time, period.end}) &&
+        can_publish(description, record, period) &&
+        !is_ever_unreachable(description.nodes[edge], Role::origin, period.start, period.end)) {
+      return period.end;
+    }
   }
   return never;
 }
@@ -90,18 +118,26 @@ bool can_edge_answer(const RunDescription& description, const Record& record, No
 }  // namespace
 
 bool is_match_end_available(const RunDescription& description, const Record& record,
-                            const SessionRecord& session, Period process_lifetime,
-                            const std::vector<ControlPacket>& packets, TrackId track,
+                            const ControlHistory& controls, const SessionRecord& session,
+                            std::span<const SessionRecord> process_sessions, TrackId track,
                             SequenceNumber sequence) {
-  const Period logging_period{process_lifetime.start, process_lifetime.end - skip_logging_timeout};
+  const RunTime exit_time = process_sessions.back().end_time;
+  const Period logging_period{process_sessions.front().join_time, exit_time - skip_logging_timeout};
   if (find_receipt_time(record, session.node, logging_period, track, sequence) != never)
     return true;
-  return std::ranges::any_of(list_edges(description), [&](NodeIndex edge) {
-    // A player knows only some of the sites.
-    if (std::ranges::count(packets, edge, &ControlPacket::edge) == 0) return false;
-    const RunTime time = find_receipt_time(record, edge, {-never, never}, track, sequence);
+  const std::vector<NodeIndex> edges = list_edges(description);
+  return std::ranges::any_of(edges, [&](NodeIndex edge) {
+    const auto has_contacted_edge = [&](const SessionRecord& other) {
+      return std::ranges::count(other.packets, edge, &ControlPacket::edge) > 0;
+    };
+    if (edges.size() > player_edge_count &&
+        std::ranges::none_of(process_sessions, has_contacted_edge))
+      return false;
+    const RunTime time =
+        std::min(find_receipt_time(record, edge, {-never, never}, track, sequence),
+                 find_record_deadline(description, record, controls, edge, session.end_time));
     return time != never && can_edge_answer(description, record, session.node, edge, time,
-                                            {session.end_time, process_lifetime.end});
+                                            {session.end_time, exit_time});
   });
 }
 

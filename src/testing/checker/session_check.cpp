@@ -255,9 +255,7 @@ class SessionChecker {
 
   // True if the origins and the edges must have had end-match, and not start-match, for `chunk`.
   [[nodiscard]] bool is_between_matches(const CatalogChunk& chunk) const {
-    const Period period{chunk.t0 - enforcement_timeout, chunk.publish_time};
-    return controls_.is_in_force({ControlKind::end_match}, Role::origin, period) &&
-           controls_.is_in_force({ControlKind::end_match}, Role::edge, period);
+    return controls_.is_break_enforced({chunk.t0 - enforcement_timeout, chunk.publish_time});
   }
 
   // True if `chunk` follows the session of one account and precedes the first chunk of the next
@@ -448,10 +446,8 @@ class SessionChecker {
                                           const CatalogChunk& chunk) const {
     if (session.end_cause != SessionEnd::match_end || chunk.sequence <= session.named_sequence)
       return false;
-    const std::span<const SessionRecord> sessions = list_process_sessions(session);
-    return !is_match_end_available(description_, record_, session,
-                                   {sessions.front().join_time, sessions.back().end_time},
-                                   sessions.back().packets, segment_->track, chunk.sequence);
+    return !is_match_end_available(description_, record_, controls_, session,
+                                   list_process_sessions(session), segment_->track, chunk.sequence);
   }
 
   // The player released a later chunk or ended the session, after `range_count` played ranges.

@@ -131,13 +131,19 @@ TEST_F(AccessTest, LateSkipMustHaveBeenRequested) {
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"no_edge_asked", 4}}));
 }
 
-// The player reports a gap and the end of its match, whose chunks 45 to 48 it has not heard of.
+// The player reports a gap and the end of its match, whose chunks 45 to 48 it has not heard of. The
+// first edge reaches no origin until 11 s, and the second never does. The player sends nothing.
 class UnknownMatchEndTest : public AccessTest {
  protected:
   void SetUp() override {
     AccessTest::SetUp();
     execute_command({5s, end_match});
-    send_packet(player, 6s, edge);
+    for (const NodeIndex node : {edge, second_edge}) {
+      description.nodes[node].outages.push_back({.start = 4500ms,
+                                                 .end = node == edge ? 11s : never,
+                                                 .kind = OutageKind::partition,
+                                                 .from_role = Role::origin});
+    }
     report_notice(6s, PlayerNotice::gap);
     report_notice(8s, PlayerNotice::ended);
   }
@@ -170,6 +176,15 @@ TEST_F(UnknownMatchEndTest, PlayerMustFetchTheRecordFromAnEdgeThatHasIt) {
   EXPECT_EQ(finish_at(17s), unlogged_skips);
 }
 
+TEST_F(UnknownMatchEndTest, EdgeWithoutAFaultMustHaveTheRecord) {
+  description.nodes[edge].outages.clear();
+  EXPECT_EQ(finish_at(14s), unlogged_skips);
+}
+
+TEST_F(UnknownMatchEndTest, EdgeMustHaveTheRecordAfterItsRecovery) {
+  EXPECT_EQ(finish_at(28500ms), unlogged_skips);
+}
+
 TEST_F(UnknownMatchEndTest, LostQueryExcusesOnlyItsOwnPeriod) {
   deliver_records(edge, 11s);
   lose_packet(player, 12s, edge, PacketType::index_query);
@@ -193,6 +208,27 @@ TEST_F(UnknownMatchEndTest, PlayerThatReceivesTheRecordMustLogTheChunks) {
   trace_message(player, 11s, Direction::received, edge,
                 EdgeStatus{.index_updates = {make_index_update()}});
   EXPECT_EQ(finish_at(12100ms), unlogged_skips);
+}
+
+// The origin is cut off from all roles at end-match, and the player logs chunk 70 of the break.
+class IsolatedOriginTest : public AccessTest {
+ protected:
+  bool is_skip_between_matches(const std::vector<NodeIndex>& servers) {
+    for (const NodeIndex node : {origin, second_edge})
+      description.nodes[node].outages.push_back({4s, 9s, OutageKind::partition});
+    execute_command({5s, end_match}, servers);
+    play_chunks(player, 45, 49);
+    skip_chunks(10s, 70, 71);
+    return finish_at(10s).contains("skip_logged_between_matches");
+  }
+};
+
+TEST_F(IsolatedOriginTest, ChunkOfTheBreakIsNoSkipIfEveryEdgeHasTheControl) {
+  EXPECT_TRUE(is_skip_between_matches({edge, second_edge}));
+}
+
+TEST_F(IsolatedOriginTest, EdgeThatReturnsWithoutTheControlMayNameAChunkOfTheBreak) {
+  EXPECT_FALSE(is_skip_between_matches({edge}));
 }
 
 TEST_F(AccessTest, UnknownEndOfAMatchNeedsAGapNotice) {
