@@ -69,3 +69,8 @@ timing. It now treats them as any other chunks between two accounts.
 A player that returns after the grace period had to log every chunk whose deadline had passed, even one that no edge could name. In 101110095 the
 edges had restarted and the origins never returned. In 101103050 and 101120673 the edges were cut from the origins, and the account changed at the
 return. Each player logged a gap and every named chunk. The checker now accepts that, but only for a chunk that no edge named during the wait.
+
+## An admission after a denial
+
+In 101100730, 101102867 and 101102954, a player returned after the grace period, was denied, and was admitted once its account was restored. It
+reported `waiting` in the instant of that admission, to mark the end of the old session, which the denial had already marked. It no longer does.

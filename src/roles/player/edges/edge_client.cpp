@@ -230,7 +230,8 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   // The log of skips goes on while the player waits.
   if (lease_.has_ended() && status.stream_error != StreamError::ended)
     timeline_.get_current().handle_status(now, status, rtt);
-  if ((lease_.has_ended() || !status.is_admitted) && status.stream_error == StreamError::none)
+  if ((lease_.has_unreported_end() || !status.is_admitted) &&
+      status.stream_error == StreamError::none)
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
     if (!status.lease.empty()) lease_.accept_queue_lease(status.lease);

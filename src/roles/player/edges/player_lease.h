@@ -43,7 +43,10 @@ class PlayerLease {
     if (!is_active()) queue_ticket_ = ticket;
   }
   // Call when another notice has replaced `waiting`, so that report_wait gives it again.
-  void forget_reported_wait() { reported_overflow_url_.reset(); }
+  void forget_reported_wait() {
+    reported_overflow_url_.reset();
+    is_end_reported_ = has_ended();
+  }
   // Tells the viewer, once for each join and each new URL, that the player waits for admission.
   // Edges can disagree, so a URL stays in force for as long as one of them repeats it.
   void report_wait(std::string_view overflow_url) {
@@ -76,13 +79,15 @@ class PlayerLease {
   [[nodiscard]] bool end_if_expired(TimePoint now) {
     if (state_ != LeaseState::active || (now - contact_time_ <= hold_duration_ && !is_taken_over_))
       return false;
-    is_taken_over_ = false;
+    is_taken_over_ = is_end_reported_ = false;
     state_ = LeaseState::ended;
     return true;
   }
 
   [[nodiscard]] bool is_active() const { return state_ == LeaseState::active; }
   [[nodiscard]] bool has_ended() const { return state_ == LeaseState::ended; }
+  // False once a denial or an error has told the viewer that the session is over.
+  [[nodiscard]] bool has_unreported_end() const { return has_ended() && !is_end_reported_; }
   // Requires an admission.
   [[nodiscard]] TimePoint get_admission_time() const { return admission_time_; }
   // For PlayerUpdate::session_age, which ranks an account's streams. After an outage the stream
@@ -110,6 +115,7 @@ class PlayerLease {
   TimePoint contact_time_ = infinite_past;
   TimePoint outage_end_time_ = infinite_past;
   bool is_taken_over_ = false;
+  bool is_end_reported_ = false;
 };
 
 }  // namespace fogrelay::player

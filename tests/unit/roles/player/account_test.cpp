@@ -110,6 +110,23 @@ TEST(AccountTest, DenialOfThePreviousAccountDoesNotDelayTheNextOne) {
   EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
 }
 
+TEST(AccountTest, ReturningPlayerThatIsAdmittedAfterADenialReportsNoWait) {
+  SmallCluster cluster{{}, 30, 0};
+  TestNode& player = add_player(cluster, "restored");
+  cluster.run_for(3s);
+  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(20s);
+  const std::uint64_t viewer_id = cluster.get_keys().derive_viewer_id("restored");
+  for_each_edge(cluster, [&](edge::Edge& edge) { edge.set_revoked_viewers({viewer_id}); });
+  player.filter_datagram = nullptr;
+  cluster.run_for(3s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::access_denied));
+  for_each_edge(cluster, [](edge::Edge& edge) { edge.set_revoked_viewers({}); });
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_playing(cluster, player));
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::waiting));
+}
+
 TEST(AccountTest, LimitStopsTheNewestStreamButNoReplacementOfACrashedOne) {
   SmallCluster cluster{{}, 10, 0, 3, true, {SmallCluster::default_track}, 2};
   const TestNode& first = add_player(cluster, "family");
