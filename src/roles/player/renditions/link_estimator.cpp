@@ -210,8 +210,10 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
     return record_congestion(now, peak_rate, peak_rate, false);
   // A queue of 100 ms on a line below 450 kbps drops all but two to four stripes of each train.
   const std::optional<Bitrate> pair_rate = trains_.find_pair_rate();
-  if (counts.received_count <= max_truncated_count && now >= edge_delay_end_time_ && pair_rate &&
-      *pair_rate < ample_rate) {
+  // Without two of them, the gaps would be those between live stripes.
+  const bool is_truncated =
+      counts.received_count >= 2 && counts.received_count <= max_truncated_count;
+  if (is_truncated && now >= edge_delay_end_time_ && pair_rate && *pair_rate < ample_rate) {
     return record_congestion(now, *pair_rate, *pair_rate, false);
   }
   if (is_valid || failed_train_count_++ == max_measurement_count) {

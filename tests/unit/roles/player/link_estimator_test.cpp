@@ -166,6 +166,21 @@ TEST(LinkEstimatorTest, TrainsThatAFastLineLosesGiveNoRate) {
   }
 }
 
+// A player that defers its input reads stripes between an announced raise and its next tick.
+TEST(LinkEstimatorTest, SpacingOfLiveStripesBeforeATrainGivesNoRate) {
+  const Settings settings;
+  LinkEstimator estimator{settings};
+  const std::vector<CatalogTrack> renditions{{{}, {4'000'000}, {4'000'000}}};
+  const LinkInput input{.renditions = renditions,
+                        .current_rate = renditions[0].mean_rate,
+                        .chunk_interval = chunk_interval};
+  TimePoint now{10s};
+  for (int index = 0; index < 4; ++index)
+    estimator.add_packet(now += 10ms, {.header = {.stripe_index = 30}}, packet_size);
+  EXPECT_EQ(estimator.run_tick(now, input).trains.requests.size(), 1);
+  EXPECT_EQ(estimator.get_rate(), std::nullopt);
+}
+
 TEST(LinkEstimatorTest, LatenessLowersTheLimitOnlyIfTheLineIsItsCause) {
   for (const LineCase& test :
        std::initializer_list<LineCase>{{"slow line", {.mbps = 3.1}, 2400},
