@@ -55,6 +55,12 @@ class StripeBuffer {
   [[nodiscard]] const StripeSet& get_indices() const { return indices_; }
   [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
   [[nodiscard]] std::vector<std::uint64_t> list_fog_nodes() const;
+  // Calls visit(index, data, node_id) for each stripe of a fog node.
+  void visit_fog_stripes(auto&& visit) const {
+    for (const Entry& entry : entries_) {
+      if (entry.sender) visit(entry.index, get_data(entry), *entry.sender);
+    }
+  }
   // How many of the first 20 stripes came from fog nodes.
   [[nodiscard]] std::size_t get_fog_count() const;
 

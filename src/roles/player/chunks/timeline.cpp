@@ -40,6 +40,16 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   const TrackId left_id = get_stream().get_track_id();
   left_tracks_[left_id] = {StripeReceiver{left_id},
                            std::max(offer.end_sequence, get_stream().get_confirmed_sequence())};
+  // The player may return to a chunk after discarded_sequence, which only fog nodes have named.
+  for (const auto& entry : get_assembler().get_chunks()) {
+    if (entry.first <= get_discarded_sequence(left_id)) continue;
+    entry.second.stripes.visit_fog_stripes([&](std::uint8_t index, ByteView data,
+                                               std::uint64_t node_id) {
+      add_left_stripe(now,
+                      {{.sequence = entry.first, .stripe_index = index, .track_id = left_id}, data},
+                      node_id);
+    });
+  }
   left_tracks_.erase(offer.status.track_id);
   get_current().set_end_sequence(now, offer.end_sequence);
   append_segment(now, offer.status.track_id, offer.status.start_sequence);
@@ -77,14 +87,19 @@ std::optional<Stripe> Timeline::handle_edge_stripe(TimePoint now, EdgeConnection
 void Timeline::handle_retired_stripe(TimePoint now, const StripePacket& packet) {
   const auto received = fog_.get_retired_sources().receive_packet(now, packet);
   if (!received) return;
-  const auto& [header, data] = received->stripe;
-  if (header.track_id != get_stream().get_track_id() &&
-      left_stripes_.size() < max_left_stripe_count)
-    left_stripes_.push_back({now, header, {data.begin(), data.end()}, received->node_id});
+  const StripeHeader& header = received->stripe.header;
+  if (header.track_id != get_stream().get_track_id())
+    add_left_stripe(now, received->stripe, received->node_id);
   for (Subscription* subscription : {find_previous(), &get_current()}) {
     if (subscription != nullptr && subscription->get_stream().get_track_id() == header.track_id)
       subscription->get_assembler().add_stripe(now, received->stripe, received->node_id);
   }
+}
+
+void Timeline::add_left_stripe(TimePoint now, const Stripe& stripe, std::uint64_t node_id) {
+  if (left_stripes_.size() < max_left_stripe_count)
+    left_stripes_.push_back(
+        {now, stripe.header, {stripe.data.begin(), stripe.data.end()}, node_id});
 }
 
 SequenceNumber Timeline::get_discarded_sequence(TrackId track_id) const {

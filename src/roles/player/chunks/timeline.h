@@ -96,6 +96,7 @@ class Timeline {
   // Makes the current segment the previous one.
   void append_segment(TimePoint now, TrackId track_id, SequenceNumber start_sequence = {});
   void finish_previous(TimePoint now);
+  void add_left_stripe(TimePoint now, const Stripe& stripe, std::uint64_t node_id);
 
   const ClusterInfo& cluster_;
   const PlayerHooks& hooks_;

@@ -249,6 +249,18 @@ TEST_F(DeliveredStripesTest, StripesOfALeftTrackCountAfterTheReturnToIt) {
   EXPECT_THAT(played, ElementsAre(start, sequence));
 }
 
+TEST_F(DeliveredStripesTest, StripesFromBeforeASwitchCountAfterTheReturnToTheirTrack) {
+  const auto other_start = SequenceNumber::from_parts(1, 500);
+  const SequenceNumber sequence{start.value + 10};
+  deliver_stripes(start, 0, 20);
+  deliver_stripes(sequence, 0, 1);
+  switch_track(start.get_next(), second_track, other_start);
+  deliver_stripes(sequence, 1, 20);
+  switch_track(other_start, first_track, sequence);
+  timeline.run_tick(now);
+  EXPECT_THAT(played, ElementsAre(start, sequence));
+}
+
 TEST_F(DeliveredStripesTest, KeepsTheStripesOfANodeThatLeadsTheOthersByThirtyChunks) {
   for (std::uint64_t offset = 0; offset < 30; ++offset)
     deliver_stripes({start.value + offset}, 0, 1);
