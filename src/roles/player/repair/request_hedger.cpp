@@ -73,6 +73,7 @@ void RequestHedger::hedge_chunks(TimePoint now, TimePoint horizon, bool counts_g
   for (auto& [sequence, chunk] : subscription_.get_assembler().get_chunks()) {
     if (!subscription_.get_assembler().is_started()) break;
     const ChunkTiming timing = chunk.get_timing(sequence);
+    if (chunk.header) request_missing_key(now, *chunk.header);
     if (!chunk.is_known() || chunk.header || deadlines.has_expired(now, timing)) continue;
     chunk.evidence = std::max(chunk.evidence, SkipEvidence::not_due);
     const bool is_replaced = client_.is_replaced(stream.get_track_id(), sequence);
@@ -101,6 +102,19 @@ void RequestHedger::hedge_unannounced_chunks(TimePoint now, TimePoint horizon, b
       if (selection[index] && mask != 0)
         batch_.push_back({index, /*is_catch_up=*/true, {sequence, mask}});
     }
+  }
+}
+
+// After the end of a match, each edge that answers counts as unavailable, so the home edge may be
+// one that does not answer. No edge has a key for the player if the chunk is of the break.
+void RequestHedger::request_missing_key(TimePoint now, const ChunkHeader& header) {
+  const StreamInfo& stream = subscription_.get_stream();
+  if (!is_current_ || stream.get_missing_key_id() != header.key_id ||
+      header.sequence > stream.get_match_sequence()) {
+    return;
+  }
+  for (EdgeConnection& edge : edges_) {
+    if (edge.is_open()) client_.probe_edge(now, edge);
   }
 }
 

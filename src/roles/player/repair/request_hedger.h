@@ -49,11 +49,12 @@ class RequestHedger {
   // stripes count as requested.
   void hedge_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
   void hedge_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
+  void request_missing_key(TimePoint now, const ChunkHeader& header);
   void hedge_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool counts_grants);
 
   Subscription& subscription_;
   EdgeClient& client_;
-  const EdgeSet& edges_ = client_.get_edges();
+  EdgeSet& edges_ = client_.get_edges();
   // Grants, and refusals of grants, concern only the current track.
   bool is_current_ = subscription_.get_stream().get_track_id() == client_.get_track_id();
   RepairBatch batch_;

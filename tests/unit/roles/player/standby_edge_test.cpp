@@ -1,10 +1,10 @@
-// A player abandons no handshake that may give it a second edge soonest.
+// A player keeps the handshakes that may give it a second edge, and asks that edge for a key.
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "base/byte_writer.h"
-#include "roles/player/edges/edge_set.h"
+#include "roles/player/repair/request_hedger.h"
 #include "wire/channel_packet.h"
 
 namespace fogrelay::player {
@@ -36,10 +36,13 @@ class StandbyEdgeTest : public testing::Test, private Network, private PlayerOut
   TimePoint now{10s};
   std::map<Address, Bytes> hellos;  // The first to each edge.
   std::set<Address> reachable_edges{get_address(0)};
+  std::set<Address> connected_edges{get_address(0)};
   ClusterInfo cluster{.sites = {{.id = 0, .edge = get_address(0)},
                                 {.id = 1, .edge = get_address(1)},
                                 {.id = 2, .edge = get_address(2)},
                                 {.id = 3, .edge = get_address(3)}}};
+  PlayerConfig config = make_config();
+  SiteSelector sites{cluster, 0, {}, {}};
   PlayerHooks hooks;
   Random random{Key256{}};
   ClientIdentity identity{PeerRole::viewer, "", derive_server_public_key({}), random, {}};
@@ -47,14 +50,20 @@ class StandbyEdgeTest : public testing::Test, private Network, private PlayerOut
   PlaybackLog log{*this};
   Timeline timeline{cluster, hooks, *this, random, log};
   EdgeSet edges{cluster.sites, identity, *this, lease, timeline};
+  EdgeClient client{config, sites, random, lease, edges, timeline};
 
  private:
+  [[nodiscard]] PlayerConfig make_config() const {
+    PlayerConfig result;
+    result.cluster = std::make_shared<ClusterInfo>(cluster);
+    return result;
+  }
   void send(const Address& destination, ByteView header, ByteView /*payload*/) override {
     hellos.try_emplace(destination, header.begin(), header.end());
   }
   [[nodiscard]] bool has_socket_per_peer() const override { return true; }
   [[nodiscard]] bool is_connected(const Address& destination) const override {
-    return destination == get_address(0);
+    return connected_edges.contains(destination);
   }
   [[nodiscard]] bool is_reachable(const Address& destination) const override {
     return reachable_edges.contains(destination);
@@ -88,6 +97,23 @@ TEST_F(StandbyEdgeTest, EdgeThatHasAnsweredABrowsersIceCheckIsNotReplaced) {
   EXPECT_TRUE(edges.find_standby_failure_time(now));
   reachable_edges.insert(get_address(2));
   EXPECT_FALSE(edges.find_standby_failure_time(now));
+}
+
+TEST_F(StandbyEdgeTest, AsksEveryOpenEdgeForTheMissingKeyOfAChunkOfItsMatch) {
+  for (std::size_t index = 0; index < 2; ++index) send_request(index);
+  connected_edges.insert(get_address(1));
+  receive_cookie(1);
+  admit_at_first_edge();
+  const ChunkHeader header{.sequence = SequenceNumber::from_parts(1, 9), .key_id = 4};
+  timeline.get_assembler().start_playback(now, header.sequence);
+  timeline.get_assembler().get_chunks()[header.sequence].header = header;
+  timeline.get_stream().add_verified_chunk(header);
+  RequestHedger{timeline.get_current(), client}.run_tick(now += 1s);
+  EXPECT_FALSE(edges[0].is_awaiting_status);  // The chunk may be of the break.
+  timeline.get_stream().add_match_sequence(header.sequence);
+  RequestHedger{timeline.get_current(), client}.run_tick(now);
+  EXPECT_TRUE(edges[0].is_awaiting_status);
+  EXPECT_EQ(edges[1].get_request_time(), now);
 }
 
 }  // namespace
