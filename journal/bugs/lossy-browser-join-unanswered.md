@@ -15,4 +15,8 @@ Schedule 9700537 began to fail with `6d572da3`, but is no regression: with the s
 and after (in 15 and 16 runs). Its waits of 11 to 15 s include the edges' outages. In the longest, the edges are up for 5.3 s,
 down for 5 s and up for 5.1 s, and the browser must reconnect in both periods.
 
-**Test.** `scenarios/known-bugs/random-9601637.toml` is expected to fail.
+**A second cause.** A player that one edge has denied waits for up to 8 s before it asks that edge again, but keeps asking the others.
+If those are down or drop its handshakes, its requests stay unanswered for over 5 s, although the viewer has the denial. A shorter
+backoff would only add handshakes of denied viewers, and asking no other edge would let one edge with a wrong clock deny a viewer.
+
+**Test.** `scenarios/known-bugs/random-9601637.toml` and `random-100062086.toml` are expected to fail.

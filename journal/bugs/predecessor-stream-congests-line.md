@@ -6,9 +6,9 @@ Status: open. Area: Delivery.
 
 **Cause.** A player left without notice, and another joined on the same line. Edges and fog nodes sent the first one's stream for
 5 to 7 s more, and the line did not carry both. With `silent_leave_fraction = 0`, all four schedules pass. The last two use TCP, where
-the simulator is too harsh: a real host resets the connection of a killed process.
+the simulator was too harsh: a real host resets the connection of a killed process. It now models that, so only UDP remains.
 
 **Fix.** None was attempted. The promises forbid a server to stop sending within 5 s of a player's silence, and the successor asks
 other servers than its predecessor did.
 
-**Test.** `scenarios/known-bugs/random-12000652.toml` is expected to fail.
+**Test.** `scenarios/known-bugs/random-101401296.toml` is expected to fail.
