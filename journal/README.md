@@ -64,6 +64,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 - [entitlements](entitlements.md): Admitting viewers to lower renditions, and raising them to fill the supply.
 - [short-outages](short-outages.md): Changes against short outages and false capacity estimates, which did not help on new schedules.
+- [schedule-failures](schedule-failures.md): Unmeasured narrow lines, needless step downs, and the admission to a next match.
 - [switch-in-place](switch-in-place.md): A rendition switch keeps its fog nodes, so that revocations are cheap and a cut costs no picture.
 - [request-surge](request-surge.md): Unrequested offers and paced requests, so that players step down within the edges' CPU time.
 - [step-down](step-down.md): Holding keyframes, so that players switch down without a skip when a third of the fog nodes fail, and lending the reserve to raises.
