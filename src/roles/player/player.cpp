@@ -276,7 +276,9 @@ class PlayerImpl final : public Session {
     const std::optional<std::uint32_t> window_size = link_.get_window_size();
     return window_size && !client_.is_discovery_complete() && !fog_.has_sources() &&
            now - client_.get_discovery_start_time() < 2 * settings_.playout_deadline &&
-           timeline_.count_missing_stripes() > std::max(*window_size, data_stripe_count);
+           (is_previous_track_too_late(now)
+                ? timeline_.get_current().count_missing_stripes()
+                : timeline_.count_missing_stripes()) > std::max(*window_size, data_stripe_count);
   }
 
   void check_discovery(TimePoint now, bool has_connected) {
@@ -352,14 +354,23 @@ class PlayerImpl final : public Session {
     client_.probe_all_edges(now);
   }
 
+  // Its skips wait out the clock's error. Repairs in that time would only delay the current track.
+  [[nodiscard]] bool is_previous_track_too_late(TimePoint now) const {
+    const std::optional<TimePoint> origin_time = timeline_.get_assembler().find_held_origin_time();
+    return origin_time && now + timeline_.get_stream().get_min_rtt() / 2 >=
+                              *origin_time + settings_.playout_deadline;
+  }
+
   void request_repairs(TimePoint now) {
     RepairLimits limits{.catch_up_end_time = catch_up_end_time_,
                         .window_size = link_.get_window_size()};
     if (Subscription* previous = timeline_.find_previous()) {
-      RepairScheduler{settings_, *previous, client_, {infinite_past, limits.window_size}}.run_tick(
-          now);
+      const bool is_too_late = is_previous_track_too_late(now);
+      if (!is_too_late)
+        RepairScheduler{settings_, *previous, client_, {infinite_past, limits.window_size}}
+            .run_tick(now);
       RequestHedger{*previous, client_}.run_tick(now);
-      if (limits.window_size)
+      if (limits.window_size && !is_too_late)
         *limits.window_size -= std::min(*limits.window_size, previous->count_missing_stripes());
     }
     if (!link_.is_insufficient())

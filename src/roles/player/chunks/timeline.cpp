@@ -51,6 +51,9 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
     });
   }
   left_tracks_.erase(offer.status.track_id);
+  // The first keyframe after the admission is due, even if no edge has named it.
+  StartSelector& start = get_current().get_start();
+  if (start.get_playback_position() < offer.end_sequence) start.search_keyframe(now);
   get_current().set_end_sequence(now, offer.end_sequence);
   append_segment(now, offer.status.track_id, offer.status.start_sequence);
   get_assembler().set_paused(true);
@@ -182,12 +185,12 @@ void Timeline::finish_previous(TimePoint now) {
   ChunkAssembler& assembler = find_previous()->get_assembler();
   assembler.run_tick(now);
   if (assembler.is_started() && !assembler.is_finished()) {
-    // Every chunk of the previous track is older than the first one of the current track. No
-    // request can be answered in the last half round trip, so a skip may be that early.
-    const Duration deadline = cluster_.settings.playout_deadline;
-    const Duration max_advance = std::min(get_stream().get_min_rtt() / 2, deadline / 8);
+    // Every chunk of the previous track is older than the first one of the current track.
     const std::optional<TimePoint> origin_time = get_assembler().find_held_origin_time();
-    if (now < (origin_time ? *origin_time - max_advance : switch_time_) + deadline) return;
+    const TimePoint max_origin_time =
+        origin_time ? std::min(switch_time_, *origin_time + get_stream().get_clock_error())
+                    : switch_time_;
+    if (now < max_origin_time + cluster_.settings.playout_deadline) return;
     find_previous()->expire_chunks(now);
   }
   if (previous_.gap_sequence) assembler.report_gap(*previous_.gap_sequence);

@@ -54,6 +54,11 @@ class SwitchRecorder final : PlayerOutput {
     status.stream_time = status.latest_age = age;
     timeline_.get_current().handle_status(now_, status, rtt);
   }
+  // The player waits for the first keyframe after chunk 10.
+  void decline_start() {
+    timeline_.get_assembler().cancel_start();
+    timeline_.get_current().get_start().record_admission(SequenceNumber::from_parts(1, 10));
+  }
   void hold_keyframe() {
     timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
   }
@@ -197,7 +202,7 @@ TEST(TimelineTest, ReportsAGapOnceALateClockShowsThatThePlayedChunkWasOld) {
 
 // All chunks reach the origin when the reply leaves. Only its request was delayed.
 TEST(TimelineTest, InflatedRoundTripAdvancesNoSkip) {
-  for (const bool has_switch : {false}) {
+  for (const bool has_switch : {false, true}) {
     SCOPED_TRACE(has_switch);
     SwitchRecorder recorder{/*has_clock=*/false};
     recorder.deliver_reply(/*age=*/0ms, /*rtt=*/800ms);
@@ -212,6 +217,16 @@ TEST(TimelineTest, InflatedRoundTripAdvancesNoSkip) {
     recorder.run_for(20ms);
     EXPECT_EQ(recorder.get_timeline().get_counters().skipped_count, 1);
   }
+}
+
+TEST(TimelineTest, PlayerWithoutAStartLogsTheRestOfAStoppedTrack) {
+  SwitchRecorder recorder;
+  recorder.decline_start();
+  recorder.switch_track(/*has_gap=*/true);
+  recorder.deliver_chunk(new_track, new_start_index);
+  recorder.run_for(2010ms);
+  EXPECT_THAT(recorder.get_events(),
+              testing::StartsWith(" track:1 skip:11 skip:12 gap track:2 2:50"));
 }
 
 TEST(TimelineTest, CountersCoverBothSubscriptions) {
