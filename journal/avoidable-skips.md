@@ -28,7 +28,7 @@ cannot cover a restart.
 | Cause | Seeds | Fix |
 |---|---|---|
 | A match that ends within seconds of its start has last chunks with a new key. The edge gave that key only to a channel that was authorized for the match, but any repair request with a valid token moves a channel to the break | 60315, 60784, 61965, 62437, 63899 | The lease is proof too, and a player sends it with each request for a key |
-| After `ended`, each edge that answers counts as unavailable, so the player asked only dead edges for that key | 61965 | It asks every open edge, if the chunk is known to be in its match |
+| After `ended`, each edge that answers counts as unavailable, so the player asked only dead edges for that key | 61965 | It asks every open edge, the first time without waiting for the next probe, if the chunk is known to be in its match |
 | A missing chunk of the previous epoch, whose deadline was uncertain, held back a verified one until a change of account | 50315 | The end of a session plays the verified chunks that may be overdue |
 | A switch discarded the stripes of a chunk that only one fog node had named, and the player returned to that track 1.1 s later | 63705 | They join the stripes that arrive after the switch |
 | The admission discarded the handshakes with the third and fourth edge, whose cookies were under way, although the second edge had not answered | 60527, 61535, 64725 | They continue in that case |

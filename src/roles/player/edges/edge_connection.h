@@ -45,6 +45,7 @@ struct EdgeConnection : SiteConnection {
   SupplyCounts reported_supply;
   TimePoint change_time;  // When requested_mask last changed.
   bool is_awaiting_status = false;
+  std::optional<std::uint32_t> requested_key_id;  // The last one that RequestHedger has asked for.
   TimePoint use_time = infinite_past;
 
   // What the edge has granted: `granted_mask` after grant_sequence, and `previous_mask` until it.

@@ -114,7 +114,14 @@ void RequestHedger::request_missing_key(TimePoint now, const ChunkHeader& header
     return;
   }
   for (EdgeConnection& edge : edges_) {
-    if (edge.is_open()) client_.probe_edge(now, edge);
+    if (!edge.is_open()) continue;
+    client_.probe_edge(now, edge);
+    // The interval between probes may outlast the chunk, so the first request leaves next tick.
+    if (std::exchange(edge.requested_key_id, header.key_id) != header.key_id &&
+        edge.get_request_time() < now) {
+      edge.is_awaiting_status = true;
+      edge.next_request_time = now;
+    }
   }
 }
 

@@ -114,6 +114,14 @@ TEST_F(StandbyEdgeTest, AsksEveryOpenEdgeForTheMissingKeyOfAChunkOfItsMatch) {
   RequestHedger{timeline.get_current(), client}.run_tick(now);
   EXPECT_TRUE(edges[0].is_awaiting_status);
   EXPECT_EQ(edges[1].get_request_time(), now);
+  // The request for another key does not wait for the next probe, and is made once.
+  timeline.get_assembler().get_chunks()[header.sequence].header->key_id = 5;
+  EXPECT_EQ(timeline.get_stream().find_key(5), nullptr);
+  for (const bool is_first_request : {true, false}) {
+    edges[1].next_request_time = infinite_future;
+    RequestHedger{timeline.get_current(), client}.run_tick(now += 10ms);
+    EXPECT_EQ(edges[1].get_due_time(now) == now, is_first_request);
+  }
 }
 
 }  // namespace
