@@ -74,3 +74,6 @@ return. Each player logged a gap and every named chunk. The checker now accepts 
 
 In 101100730, 101102867 and 101102954, a player returned after the grace period, was denied, and was admitted once its account was restored. It
 reported `waiting` in the instant of that admission, to mark the end of the old session, which the denial had already marked. It no longer does.
+
+In 101140061, a player that was 4 s behind received three chunks and a denial in one read. It stopped before its next tick, so no `gap` followed the last
+play. The stop now runs the timeline once more.

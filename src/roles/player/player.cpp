@@ -460,6 +460,7 @@ class PlayerImpl final : public Session {
   [[nodiscard]] bool stop_if_denied(TimePoint now) {
     const std::optional<DenialCause> cause = notices_.find_session_denial();
     if (!cause) return false;
+    timeline_.run_tick(now);  // It logs what a late player has missed by now.
     shut_down(now);
     is_stopped_ = true;
     can_defer_tick_ = false;

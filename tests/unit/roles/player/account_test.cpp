@@ -127,6 +127,32 @@ TEST(AccountTest, ReturningPlayerThatIsAdmittedAfterADenialReportsNoWait) {
   EXPECT_FALSE(player.notices.contains(PlayerNotice::waiting));
 }
 
+TEST(AccountTest, DenialThatArrivesWithLateChunksIsPrecededByAGap) {
+  SmallCluster cluster{{}, 30, 0};
+  TestNode& player = add_player(cluster, "revoked");
+  cluster.run_for(3s);
+  std::vector<std::pair<Address, Bytes>> delayed_datagrams;
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    delayed_datagrams.emplace_back(source, datagram);
+    return false;
+  };
+  cluster.run_for(200ms);
+  const std::uint64_t viewer_id = cluster.get_keys().derive_viewer_id("revoked");
+  for_each_edge(cluster, [&](edge::Edge& edge) { edge.set_revoked_viewers({viewer_id}); });
+  cluster.run_for(1200ms);
+  player.is_frozen = true;
+  cluster.run_for(4s);
+  const int played_count = player.played_count;
+  for (const auto& [source, datagram] : delayed_datagrams)
+    player.node->handle_datagram(cluster.get_time(), source, datagram);
+  ASSERT_GT(player.played_count, played_count);
+  player.notices.clear();
+  player.node->handle_timeout(cluster.get_time());
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::access_denied));
+  EXPECT_EQ(player.notices[PlayerNotice::gap],
+            std::to_string(player.last_sequence.get_next().value));
+}
+
 TEST(AccountTest, LimitStopsTheNewestStreamButNoReplacementOfACrashedOne) {
   SmallCluster cluster{{}, 10, 0, 3, true, {SmallCluster::default_track}, 2};
   const TestNode& first = add_player(cluster, "family");
