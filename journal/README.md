@@ -230,6 +230,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
 - [saved-schedules](saved-schedules.md): Which saved schedules changed their result in 0.4.0, and which change is a regression.
 - [remaining-unlogged-skips](remaining-unlogged-skips.md): The causes of the unlogged and false skips in schedules with controls, and which remain.
+- [avoidable-skips](avoidable-skips.md): Why players skipped delivered chunks or asked too late: three errors of the checker, seven of the product, and what remains.
 - [skips-across-sessions](skips-across-sessions.md): Unlogged skips at changes of account, long pauses and restarted edges, and when a gap is the true record.
 
 ## Bugs
