@@ -2,7 +2,7 @@
 
 ## Problem
 
-The largest family of wrong log entries in random schedules involved `end-match`. We traced 24 seeds, and they had nine causes. In each, a node
+The largest family of wrong log entries in random schedules involved `end-match`. The seeds that we traced had eight causes, and reading the code showed a ninth. In each, a node
 lacked a fact about the boundary: the player had no way to get the end record, the leader did not know when the operator had given the
 command, or an edge named a chunk without knowing its match.
 
@@ -54,8 +54,23 @@ If no edge that the player reaches has the end record before the viewer exits, t
 is then the true record. The checker records who received which span record. It accepts the `gap` only if no edge named the chunk, the player did not
 receive the records, and no edge that it knows held them for 5 s and seven round trips on a path without a fault or a lost packet.
 
+A review rejected the first version of that rule. It required no fault, so a leader that never wrote the record was excused in every schedule. An edge now
+counts as holding the record once the origins must have the control, unless a fault lies in the last 10 s.
+
+`skip_logged_between_matches` was also vacuously true if the origin and all edges were cut off at once. No server that could have acted had the control, so
+with no running origin the rule now needs every edge to have had it.
+
+## Result
+
+Each of the roles' fixes but one was disabled alone, and a test in `match_boundary_test.cpp` or `content_key_test.cpp` then failed. The exception is the
+discarding of another match's status, whose test was not run without it. A first test of the lost record passed without its fix, because it also dropped the key grants.
+
+A generator that adds up to three faults of origins, edges or players around a boundary gave 600 severe schedules. Two broke a rule about a boundary: the vacuous
+rule above, and a leader that had missed two breaks (`random-two-missed-breaks`). The controls then kept only the latest `end-match`, so the match ended at the wrong one.
+
 ## What remains
 
 - If the leader stays cut off for longer than its log's 75 s, the match ends at the edges' last chunk. The chunks from there to the command remain a `gap`.
+- The controls keep the times of the last four breaks. A leader that misses more also ends the match at the edges' last chunk.
 - A leader that misses both commands, and gets no controls for 3 s after its return, still puts the break into the match. `has_plausible_match_end` therefore stays.
 - An edge that lacks the control too takes a returning leader's chunks, and reports them. They then belong to the match.

@@ -419,8 +419,9 @@ void to_json(json& json, const Controls& controls) {
     json["match_serials"][name] = match.serial;
   }
   for (const auto& [name, start] : controls.matches.list_break_starts()) {
-    json["break_starts"][name] = {{"serial", start.serial},
-                                  {"time_us", static_cast<std::uint64_t>(start.wall_time.count())}};
+    json["break_starts"][name].push_back(
+        nlohmann::json{{"serial", start.serial},
+                       {"time_us", static_cast<std::uint64_t>(start.wall_time.count())}});
   }
   for (const auto& [name, time] : controls.match_start_times) {
     json["match_start_times_us"][name] = static_cast<std::uint64_t>(time.count());
@@ -451,10 +452,13 @@ void from_json(const json& json, Controls& controls) {
                                 static_cast<std::uint32_t>(read_unsigned(serial)));
   }
   const nlohmann::json break_starts = json.value("break_starts", nlohmann::json::object());
-  for (const auto& [name, start] : break_starts.items()) {
-    controls.matches.add_break_start(validate_stream_name(name),
-                                     {static_cast<std::uint32_t>(read_unsigned(start.at("serial"))),
-                                      read_time(start.at("time_us"))});
+  for (const auto& [name, starts] : break_starts.items()) {
+    for (const nlohmann::json& start : starts) {
+      controls.matches.add_break_start(
+          validate_stream_name(name),
+          {static_cast<std::uint32_t>(read_unsigned(start.at("serial"))),
+           read_time(start.at("time_us"))});
+    }
   }
   // Earlier files and checkpoints have this list. Before 0.3.0 they have no serials.
   for (const auto& name : json.value("ended_streams", std::set<std::string>{})) {

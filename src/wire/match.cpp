@@ -32,13 +32,23 @@ std::map<std::string, MatchId> MatchTable::list_matches() const {
 
 std::optional<BreakStart> MatchTable::find_break_start(std::uint64_t stream_id) const {
   const Entry* entry = find_value(entries_, stream_id);
-  return entry != nullptr ? entry->break_start : std::nullopt;
+  if (entry == nullptr || entry->break_times.empty()) return std::nullopt;
+  return BreakStart{entry->break_times.rbegin()->first, entry->break_times.rbegin()->second};
 }
 
-std::map<std::string, BreakStart> MatchTable::list_break_starts() const {
-  std::map<std::string, BreakStart> starts;
+std::optional<BreakStart> MatchTable::find_break_start_after(const MatchId& match) const {
+  const Entry* entry = find_value(entries_, match.stream_id);
+  if (entry == nullptr) return std::nullopt;
+  const auto start = entry->break_times.upper_bound(match.serial);
+  if (start == entry->break_times.end()) return std::nullopt;
+  return BreakStart{start->first, start->second};
+}
+
+std::multimap<std::string, BreakStart> MatchTable::list_break_starts() const {
+  std::multimap<std::string, BreakStart> starts;
   for (const auto& [stream_id, entry] : entries_) {
-    if (entry.break_start) starts[entry.stream_name] = *entry.break_start;
+    for (const auto& [serial, time] : entry.break_times)
+      starts.emplace(entry.stream_name, BreakStart{serial, time});
   }
   return starts;
 }
@@ -46,7 +56,7 @@ std::map<std::string, BreakStart> MatchTable::list_break_starts() const {
 void MatchTable::set_serial(const std::string& stream_name, std::uint32_t serial) {
   const auto entry = entries_.try_emplace(derive_stream_id(stream_name), Entry{stream_name}).first;
   entry->second.serial = serial;
-  if (serial == 0 && !entry->second.break_start) entries_.erase(entry);
+  if (serial == 0 && entry->second.break_times.empty()) entries_.erase(entry);
 }
 
 void MatchTable::end_match(const std::string& stream_name) {
@@ -59,14 +69,15 @@ void MatchTable::start_match(const std::string& stream_name) {
 }
 
 bool MatchTable::add_break_start(const std::string& stream_name, const BreakStart& start) {
-  std::optional<BreakStart>& known =
+  constexpr std::size_t max_break_count = 4;  // A leader may miss that many in one outage.
+  std::map<std::uint32_t, Duration>& times =
       entries_.try_emplace(derive_stream_id(stream_name), Entry{stream_name})
-          .first->second.break_start;
-  if (known &&
-      std::pair{start.serial, -start.wall_time} <= std::pair{known->serial, -known->wall_time})
-    return false;
-  known = start;
-  return true;
+          .first->second.break_times;
+  const auto [entry, is_new] = times.try_emplace(start.serial, start.wall_time);
+  if (!is_new && entry->second <= start.wall_time) return false;
+  entry->second = start.wall_time;
+  if (times.size() > max_break_count) times.erase(times.begin());
+  return times.contains(start.serial);
 }
 
 }  // namespace fogrelay::inline wire

@@ -51,13 +51,16 @@ class MatchTable {
   [[nodiscard]] std::map<std::string, MatchId> list_matches() const;
   // The start of the stream's latest break for which it is known. `start-match` keeps it.
   [[nodiscard]] std::optional<BreakStart> find_break_start(std::uint64_t stream_id) const;
-  [[nodiscard]] std::map<std::string, BreakStart> list_break_starts() const;  // By stream name.
+  // The start of the first break after `match` for which it is known.
+  [[nodiscard]] std::optional<BreakStart> find_break_start_after(const MatchId& match) const;
+  // By stream name, and then by serial.
+  [[nodiscard]] std::multimap<std::string, BreakStart> list_break_starts() const;
 
   void set_serial(const std::string& stream_name, std::uint32_t serial);
   // Both are idempotent.
   void end_match(const std::string& stream_name);
   void start_match(const std::string& stream_name);
-  // The highest serial wins, and then the earliest time. Returns true if `start` is taken.
+  // Keeps the earliest time of each of the last few breaks. Returns true if `start` is taken.
   bool add_break_start(const std::string& stream_name, const BreakStart& start);
 
   bool operator==(const MatchTable&) const = default;
@@ -66,7 +69,7 @@ class MatchTable {
   struct Entry {
     std::string stream_name;
     std::uint32_t serial = 0;
-    std::optional<BreakStart> break_start;
+    std::map<std::uint32_t, Duration> break_times;  // By serial.
     bool operator==(const Entry&) const = default;
   };
 

@@ -40,9 +40,9 @@ SignedRecord IndexWriter::create_record(SequenceNumber predecessor, IndexRecord 
 // have delivered.
 SequenceNumber IndexWriter::find_match_end(TimePoint now, SequenceNumber predecessor,
                                            SequenceNumber edge_sequence) const {
-  const std::optional<BreakStart> start = config_.matches->find_break_start(span_.match.stream_id);
-  if (!start || is_break(span_.match) || start->serial < span_.match.serial) return {};
-  // After two missed breaks, the time of the first command is unknown.
+  const std::optional<BreakStart> start = config_.matches->find_break_start_after(span_.match);
+  if (!start || is_break(span_.match)) return {};
+  // The controls have the times of only the last few breaks.
   const bool is_later_break =
       start->serial > span_.match.get_break().serial && edge_sequence.is_set();
   const LoggedChunk* first = nullptr;  // Of the break.

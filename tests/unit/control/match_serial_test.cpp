@@ -74,6 +74,22 @@ TEST(MatchSerialTest, ControlsWithoutSerialsMergeByVersion) {
   }
 }
 
+TEST(MatchSerialTest, StoredAndMergedControlsKeepTheStartsOfFourBreaks) {
+  ControlState state;
+  for (int index = 1; index <= 5; ++index) {
+    state = record_action(state, end_match, index * 10s);
+    state = record_action(state, start_match, index * 10s + 1s);
+  }
+  state = merge_states({}, nlohmann::json(state).get<ControlState>());
+  const auto find_start = [&](std::uint32_t serial) {
+    return state.controls.matches.find_break_start_after({derive_stream_id("main"), serial});
+  };
+  EXPECT_EQ(find_start(0), (BreakStart{3, 20s}));
+  EXPECT_EQ(find_start(4), (BreakStart{5, 30s}));
+  EXPECT_EQ(find_start(10), std::nullopt);
+  EXPECT_FALSE(state.controls.matches.add_break_start("main", {1, 10s}));
+}
+
 TEST(MatchSerialTest, BreakStartsAtItsFirstEndMatch) {
   const auto find_start = [](const ControlState& state) {
     const Controls controls = nlohmann::json(state).get<ControlState>().controls;

@@ -53,7 +53,8 @@ TEST_F(SignedControlsTest, SitesPassOnAllControlsWithoutAnOriginAndACheckpointRe
     EXPECT_EQ(merged.state, merge_states(sites[0].state, sites[1].state)) << seed;
     EXPECT_EQ(format_snapshot(merged.entries),
               format_snapshot(merge_entries(sites[1], sites[0].entries).result.entries));
-    EXPECT_LE(merged.entries.size(), 8);  // One for each key, and one for the serial.
+    // One for each key, one for the serial, and one for each of the last four breaks.
+    EXPECT_LE(merged.entries.size(), 12);
     EXPECT_EQ(merge_entries({}, merged.entries).result.state, merged.state);
     const ControlEntries checkpoint = sign_checkpoint(merged.state, verifier.keys);
     EXPECT_EQ(format_snapshot(merge_entries(merged, checkpoint).result.entries),
@@ -63,9 +64,9 @@ TEST_F(SignedControlsTest, SitesPassOnAllControlsWithoutAnOriginAndACheckpointRe
 
 TEST_F(SignedControlsTest, ReplayedRequestHasNoEffectWithItsOwnVersionOrAnother) {
   const SignedState ended = execute_request({}, {end_match});
-  SignedState started = ended;  // It keeps the request that started the latest break.
-  for (const ControlAction action : {start_match, end_match, start_match})
-    started = execute_request(started, {action});
+  SignedState started = ended;  // It keeps the requests that started the last four breaks.
+  for (int count = 0; count < 9; ++count)
+    started = execute_request(started, {count % 2 == 0 ? start_match : end_match});
   EXPECT_EQ(merge_entries(started, ended.entries).result.state, started.state);
   ControlEntry altered = *ended.entries.at(0);
   nlohmann::json request = nlohmann::json::parse(altered.signed_control.text);
