@@ -36,7 +36,9 @@ cannot cover a restart.
 | With round trips over 0.9 s, which the estimator ignores, an announced admission set the clock with the initial 80 ms | 60521 | It uses the shorter of the last two round trips |
 
 On 60 severe schedules from 101,300,000, one run each, main skipped 19,977 chunks before and 18,109 after the first six commits. That
-includes other changes of the roles, and we did not measure the fixes apart.
+includes other changes of the roles, and we did not measure the fixes apart. `match-day.toml` at `--scale 0.05`, with seeds 101,300,901 to
+101,300,903, carried 191, 199 and 199 viewers before, and 198, 199 and 199 after all fixes. Its requests per viewer and second were 2.72, 2.29
+and 2.44 before, and 3.10, 2.32 and 1.94 after.
 
 ## Still open
 
@@ -48,3 +50,6 @@ includes other changes of the roles, and we did not measure the fixes apart.
 | All three standby edges are dead, and a distant player or a browser replaces them too late for a handshake | 64755; `random-10087` | A join that has found them silent could replace them at its admission |
 | After a failover during a delay spike, the first chunks of the epoch get their usual time to arrive, and the request is 15 ms late | 64926 | |
 | An account changes during a switch, before the new track's first chunk. The next session logs the old track's chunks from the switch on | 64018 | |
+
+`random-14000941` and `random-8000487` still fail, and are not traced to a cause. In the first, the late requests coincide with rendition
+switches; in the second, the player learns of the chunks through a TCP queue. `random-10087` now passes, although no change aims at it.
