@@ -77,3 +77,6 @@ reported `waiting` in the instant of that admission, to mark the end of the old 
 
 In 101140061, a player that was 4 s behind received three chunks and a denial in one read. It stopped before its next tick, so no `gap` followed the last
 play. The stop now runs the timeline once more.
+
+Seed 100072815 showed that comparing a denial with the admission is not enough. A waiting player was denied, restored and answered by other edges, and
+reported the old denial when they fell silent. A denial is now also outdated by any edge's answer to a later update.

@@ -31,6 +31,10 @@ void StatusNotices::report_stream_error(const EdgeStatus& status) {
 }
 
 void StatusNotices::report_denial(TimePoint now) {
+  // A denial is also outdated once any edge has answered a later update.
+  TimePoint answered_time = infinite_past;
+  for (const EdgeConnection& edge : client_.get_edges())
+    answered_time = std::max(answered_time, edge.echo_time);
   std::optional<DenialCause> cause;
   for (const EdgeConnection& edge : client_.get_edges()) {
     // While one edge accepts the viewer, another's wrong key or clock is of no concern.
@@ -40,7 +44,8 @@ void StatusNotices::report_denial(TimePoint now) {
       }
       return;
     }
-    if (has_current_denial(edge, lease_) && !cause) cause = edge.get_denial_cause();
+    if (has_current_denial(edge, lease_) && edge.get_denial_time() >= answered_time && !cause)
+      cause = edge.get_denial_cause();
   }
   if (!cause || std::exchange(denial_cause_, cause) == cause) return;
   lease_.forget_reported_wait();

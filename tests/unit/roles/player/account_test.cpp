@@ -153,6 +153,25 @@ TEST(AccountTest, DenialThatArrivesWithLateChunksIsPrecededByAGap) {
             std::to_string(player.last_sequence.get_next().value));
 }
 
+TEST(AccountTest, WaitingPlayerReportsNoDenialThatPrecedesAnotherEdgesAnswer) {
+  for (const std::size_t denying_index : {0, 1}) {
+    SmallCluster cluster{{}, 30, 0, 2};
+    TestNode& denying_edge = *cluster.get_edges()[denying_index];
+    dynamic_cast<edge::Edge&>(*denying_edge.node)
+        .set_revoked_viewers({cluster.get_keys().derive_viewer_id("restored")});
+    cluster.run_for(3s);
+    for_each_edge(cluster, [](edge::Edge& edge) { edge.set_joins_frozen(true); });
+    TestNode& player = add_player(cluster, "restored");
+    cluster.run_for(500ms);
+    denying_edge.is_frozen = true;
+    cluster.run_for(4s);
+    player.notices.clear();
+    cluster.get_edges()[1 - denying_index]->is_frozen = true;
+    cluster.run_for(6s);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
+  }
+}
+
 TEST(AccountTest, LimitStopsTheNewestStreamButNoReplacementOfACrashedOne) {
   SmallCluster cluster{{}, 10, 0, 3, true, {SmallCluster::default_track}, 2};
   const TestNode& first = add_player(cluster, "family");
