@@ -95,6 +95,8 @@ occurred in 3 of about 350 new severe schedules.
 
 ### Still open
 
+A [later pass](skips-across-sessions.md) closed 15005557, 15002351 and 15008741.
+
 | Schedule | Trace |
 |---|---|
 | 100041021, 100043033 | The edges lack the origin for over 7 s after `end-match`. After `ended`, the viewer exits, or its expired token is denied. Its log has a `gap` from the first missed chunk, which is all that it knows. [Now a limit](late-match-end.md#the-limit) |
