@@ -2,7 +2,7 @@
 
 ## Problem
 
-The largest family of wrong log entries in random schedules involved `end-match`. The seeds that we traced had eight causes, and reading the code showed a ninth. In each, a node
+The largest family of wrong log entries in random schedules involved `end-match`. The seeds that we traced had nine causes, and reading the code showed a tenth. In each, a node
 lacked a fact about the boundary: the player had no way to get the end record, the leader did not know when the operator had given the
 command, or an edge named a chunk without knowing its match.
 
@@ -15,7 +15,8 @@ command, or an edge named a chunk without knowing its match.
 | An unsolicited status | 100050618 | An overloaded edge asks a player to move, and that status names the latest chunk, which is of the break | A status has no position once the index has ended the session's match |
 | Two matches in one session | 100060255, 100061221 | Updates from before the admission name no match. After a break of 0.2 s the edge answers them for the next match, with its keys | The player discards a status or an offer of another match |
 | A key continues in the break | 100061395, 100064575 | A standby has `end-match`, and receives the last chunk of a leader that has not. It took the key as that of its own serial, and continued it after the failover. With a short break, the next match would have had that key | A new leader compares the key's span records with its controls |
-| A late admission | 100051335, 101000181 | The status of an admission arrives after a short break. The checker took the session for one of the next match | The checker dates it by the edge's acceptance |
+| A late admission | 100051335, and one of the generator below | The status of an admission arrives after a short break. The checker took the session for one of the next match | The checker dates it by the edge's acceptance |
+| No start without a record | One of a generator | The player awaits its first keyframe. Only the end record made it start at the expired chunks that the edges name | An edge's report does so too |
 | A lost span record | None | Found by reading: an edge without the control that lost the pushed end record named and pushed the break's chunks until its next poll | An edge takes no chunk that follows its index |
 
 **A wrong guess:** we blamed 100050618 on the lost record, and fixed that first. The seed still failed, and its status had no echoed time.

@@ -32,6 +32,10 @@ bool MatchEnd::run_tick(TimePoint now) {
   if (lease.is_active() && report_time_ <= lease.get_admission_time()) report_time_.reset();
   const IndexRecord* record = find_end_record();
   if (record == nullptr && !report_time_) return false;
+  // An admitted player may have lost contact before its first keyframe.
+  StartSelector& start = timeline_.get_current().get_start();
+  if (start.get_playback_position() <= timeline_.get_stream().get_expired_sequence())
+    start.search_keyframe(now);
   if (record != nullptr) {
     if (!record_time_) record_time_ = now;
     const SequenceNumber last = record->get_last_match_chunk();

@@ -77,6 +77,19 @@ TEST_F(SignedControlsTest, ReplayedRequestHasNoEffectWithItsOwnVersionOrAnother)
   EXPECT_THAT(merge.refusal, HasSubstr("not signed"));
 }
 
+TEST_F(SignedControlsTest, AlteredCopyOfARetainedRequestHasNoEffect) {
+  const SignedState ended = execute_request({}, {end_match});
+  const SignedState started = execute_request(ended, {start_match});
+  ControlEntry altered = *ended.entries.at(0);
+  nlohmann::json request = nlohmann::json::parse(altered.signed_control.text);
+  request["version"] = std::uint64_t{1} << 50;
+  altered.signed_control.text = request.dump();
+  const SignedState result =
+      merge_entries(started, {std::make_shared<ControlEntry>(altered)}).result;
+  EXPECT_EQ(result.state, started.state);
+  EXPECT_EQ(format_snapshot(result.entries), format_snapshot(started.entries));
+}
+
 TEST_F(SignedControlsTest, OnlyControlsFromBeforeTheirOperatorsRevocationSpread) {
   const SignedState earlier = execute_request({}, {freeze_joins}, alice);
   const SignedState revoked = execute_request({}, {.action = revoke_operator, .names = {"alice"}});

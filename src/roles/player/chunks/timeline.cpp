@@ -111,10 +111,6 @@ SequenceNumber Timeline::get_discarded_sequence(TrackId track_id) const {
 }
 
 void Timeline::set_match_end(TimePoint now, SequenceNumber end_sequence) {
-  // An admitted player may have lost contact before its first keyframe.
-  StartSelector& start = get_current().get_start();
-  if (start.get_playback_position() <= get_stream().get_expired_sequence())
-    start.search_keyframe(now);
   if (std::exchange(current_.match_end_sequence, end_sequence) == end_sequence) return;
   get_current().set_end_sequence(now, end_sequence);
 }

@@ -184,6 +184,25 @@ TEST_F(MatchBoundaryTest, MatchEndsAtTheEdgesLastChunkIfTheCommandPrecedesTheOri
   EXPECT_EQ(player.skipped_count, 0);
 }
 
+TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunksWithoutARecord) {
+  cluster.set_keyframe_interval(1h);
+  cluster.run_for(4s);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(200ms);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::admitted));
+  ASSERT_EQ(player.played_count, 0);
+  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.set_keyframe_interval(1s);
+  cluster.run_for(2s);
+  set_edges_isolated(true);
+  cluster.set_edge_serials(1);
+  cluster.run_for(3s);
+  player.filter_datagram = nullptr;
+  cluster.run_for(10s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_GT(player.released_count_at_end, 18);
+}
+
 TEST_F(MatchBoundaryTest, OperatorsEarlyClockRemovesNoChunkThatAnEdgeHas) {
   TestNode& player = cluster.add_player();
   cluster.run_for(7s);
