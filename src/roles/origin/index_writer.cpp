@@ -3,7 +3,7 @@
 namespace fogrelay::origin {
 namespace {
 
-// An edge that takes a chunk reports it within this time.
+// An edge that takes a chunk's successor reports it within this time of that chunk's start.
 constexpr Duration edge_report_timeout = 1s;
 
 bool is_stopped(const Catalog& catalog, TrackId track_id) {
@@ -54,10 +54,14 @@ SequenceNumber IndexWriter::find_match_end(TimePoint now, SequenceNumber predece
     }
     first = link.chunk;
   }
-  if (first == nullptr || config_.get_wall_time(now) - first->wall_time < edge_report_timeout)
-    return {};
-  // The break may be longer than the log's retention.
+  if (first == nullptr) return {};
   const SequenceNumber last = first->header.predecessor;
+  const LoggedChunk* last_chunk = log_.get_track(track_id_).find_chunk(last);
+  if (last_chunk != nullptr &&
+      config_.get_wall_time(now) - last_chunk->wall_time < edge_report_timeout) {
+    return {};
+  }
+  // The break may be longer than the log's retention.
   return log_.get_track(track_id_).has_expired(last) && edge_sequence.is_set() ? edge_sequence
                                                                                : last;
 }
