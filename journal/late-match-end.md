@@ -41,8 +41,8 @@ starts at 2 s and grows to a minute, because the origins may be stopped for a wh
 | Edges report the control's age in their polls | The leader can get the control from a scheduler before the first poll |
 | The controls keep the operator's time (chosen) | That clock may be 10 s wrong, so the cut needs a bound |
 
-`IndexRecord::match_end_sequence` is the last chunk before the command. The leader sets it only if the first later chunk is over 1 s old, and never
-before a chunk that an edge has reported. An ordinary end is therefore unchanged, and a wrong clock removes no chunk that a viewer could have played.
+`IndexRecord::match_end_sequence` is the last chunk before the command. The leader sets it only if that chunk is over 1 s old, and never
+before a chunk that an edge has reported. The first version tested the age of the next chunk, and so kept one that a paused leader sealed just after resuming. An ordinary end is unchanged, and a wrong clock removes no chunk that a viewer could have played.
 
 The record alone is not enough. A leader that returns serves the edges up to a second before it gets their controls, and players logged those chunks at once.
 Five paths name a chunk to a player: statuses, checkpoints, direct stripes, refusals and fog nodes. Instead of guarding each, an edge whose controls
@@ -63,11 +63,12 @@ with no running origin the rule now needs every edge to have had it.
 
 ## Result
 
-Each of the roles' fixes but one was disabled alone, and a test in `match_boundary_test.cpp` or `content_key_test.cpp` then failed. The exception is the
-discarding of another match's status, whose test was not run without it. A first test of the lost record passed without its fix, because it also dropped the key grants.
+We disabled the roles' fixes one at a time, and expected a test in `match_boundary_test.cpp` or `content_key_test.cpp` to fail. The first versions of three tests
+passed without their fixes: those of the lost record, of another match's status, and of the start without a record.
 
 A generator that adds up to three faults of origins, edges or players around a boundary gave 600 severe schedules. Two broke a rule about a boundary: the vacuous
 rule above, and a leader that had missed two breaks (`random-two-missed-breaks`). The controls then kept only the latest `end-match`, so the match ended at the wrong one.
+About 670 further ones on later builds had one such failure, the paused leader above.
 
 ## What remains
 
