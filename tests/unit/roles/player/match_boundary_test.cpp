@@ -188,6 +188,11 @@ TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunksWith
   cluster.set_keyframe_interval(1h);
   cluster.run_for(4s);
   TestNode& player = cluster.add_player();
+  // A stripe would start playback too.
+  const auto drop_stripes = [](const Address&, Bytes& datagram) {
+    return !is_stripe_packet(datagram);
+  };
+  player.filter_datagram = drop_stripes;
   cluster.run_for(200ms);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::admitted));
   ASSERT_EQ(player.played_count, 0);
@@ -197,7 +202,7 @@ TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunksWith
   set_edges_isolated(true);
   cluster.set_edge_serials(1);
   cluster.run_for(3s);
-  player.filter_datagram = nullptr;
+  player.filter_datagram = drop_stripes;
   cluster.run_for(10s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_GT(player.released_count_at_end, 18);
@@ -218,31 +223,64 @@ TEST_F(MatchBoundaryTest, OperatorsEarlyClockRemovesNoChunkThatAnEdgeHas) {
 
 // Updates from before the admission name no match, and reach the edge after a short break.
 TEST_F(MatchBoundaryTest, SessionTakesNothingOfTheNextMatch) {
-  int admission_count = 0;
-  for (Duration delay = 0ms; delay < 1500ms; delay += 100ms) {
-    SmallCluster own_cluster{{}, 80, 0};
-    own_cluster.set_keyframe_interval(100ms);
-    own_cluster.run_for(4s);
-    TestNode& player = own_cluster.add_player();
-    player.access_delay = 250ms;
-    own_cluster.run_for(delay);
-    own_cluster.advance_match("main", 2);
-    SequenceNumber match_end;
-    bool is_in_first_match = false;
-    player.observe_message = [&](const ControlMessage& message) {
-      if (const auto* update = std::get_if<PlayerUpdate>(&message))
-        is_in_first_match |= update->match && update->match->serial == 0;
-      const auto* status = std::get_if<EdgeStatus>(&message);
-      if (status != nullptr && status->stream_error == StreamError::ended)
-        match_end = std::max(match_end, status->latest_sequence);
-    };
-    for (int step = 0; step < 500 && !player.notices.contains(PlayerNotice::ended); ++step)
-      own_cluster.run_for(10ms);
-    if (!is_in_first_match) continue;
-    ++admission_count;
-    EXPECT_LE(player.last_sequence, match_end) << delay.count();
-  }
-  EXPECT_GT(admission_count, 0);
+  SmallCluster own_cluster{{}, 80, 0};
+  own_cluster.set_keyframe_interval(1h);  // The session has no start in its own match.
+  own_cluster.run_for(4s);
+  TestNode& edge = *own_cluster.get_edges().front();
+  TestNode& player = own_cluster.add_player();
+  // The player's packets stop at the edge's first admission, until the next match has chunks.
+  bool is_admitted = false;
+  std::vector<Bytes> held_datagrams;
+  edge.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<EdgeStatus>(&message);
+    is_admitted |= status != nullptr && status->is_admitted;
+  };
+  edge.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (source != player.address || !is_admitted) return true;
+    if (!player.notices.contains(PlayerNotice::admitted)) held_datagrams.push_back(datagram);
+    return false;
+  };
+  player.access_delay = 250ms;
+  while (!player.notices.contains(PlayerNotice::admitted)) own_cluster.run_for(1ms);
+  own_cluster.advance_match("main", 2);
+  own_cluster.set_keyframe_interval(100ms);
+  own_cluster.run_for(1s);
+  edge.filter_datagram = nullptr;
+  for (const Bytes& datagram : held_datagrams)
+    edge.node->handle_datagram(own_cluster.get_time(), player.address, datagram);
+  SequenceNumber match_end;
+  int next_match_status_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<EdgeStatus>(&message);
+    if (status == nullptr) return;
+    next_match_status_count += status->is_admitted && status->match && status->match->serial == 2;
+    if (status->stream_error == StreamError::ended)
+      match_end = std::max(match_end, status->latest_sequence);
+  };
+  for (int step = 0; step < 1000 && !player.notices.contains(PlayerNotice::ended); ++step)
+    own_cluster.run_for(10ms);
+  ASSERT_GT(next_match_status_count, 0);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_LE(player.last_sequence, match_end);
+  EXPECT_LE(player.played_count + player.skipped_count, 8);  // The chunks of 0.4 s.
+}
+
+TEST_F(MatchBoundaryTest, ChunkThatALeaderSealsAfterAPauseFollowsTheMatch) {
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  cluster.stop_input();
+  cluster.run_for(500ms);
+  set_edges_isolated(true);
+  const TimePoint command_time = cluster.get_time();
+  cluster.set_edge_serials(1);
+  cluster.run_for(9s);
+  cluster.start_input();
+  cluster.run_for(400ms);
+  cluster.set_break_start(command_time);
+  cluster.set_origin_serial(1);
+  set_edges_isolated(false);
+  cluster.run_for(8s);
+  EXPECT_EQ(player.skipped_count, 0);
 }
 
 }  // namespace
