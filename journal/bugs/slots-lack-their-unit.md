@@ -11,6 +11,8 @@ counted each small slot as a large one. The supply then seemed to cover all lowe
 
 **Fix.** `FeedUpdate` names the track that measures its slots.
 
+On real processes, alternately, 5 of 15 runs left one to six viewers lowered without the fix, and none of 15 with it.
+
 **Wrong guess.** We first blamed the 250 ms between a return and the edge's next survey of lowered players, and kept the reserve of a stopped rendition
 for 2.5 s more. A test that forbade joins for 5 s failed with and without that change, but its joins followed the restorations and had room. Joins
 before them occurred in none of 24 phases in virtual time, so the change was dropped. The slot counts in the tester's timeline, 852 and then 276, showed the cause.
