@@ -51,5 +51,9 @@ and 2.44 before, and 3.10, 2.32 and 1.94 after.
 | After a failover during a delay spike, the first chunks of the epoch get their usual time to arrive, and the request is 15 ms late | 64926 | |
 | An account changes during a switch, before the new track's first chunk. The next session logs the old track's chunks from the switch on | 64018 | |
 
+`origin_time_test.cpp` has an expected failure for each cause of the late origin times. A leader that runs for 10 ms after each pause of 350 ms
+dates chunks up to 330 ms late. If a leader reads part of its input after a pause of 440 ms and is then killed, its successor is still 326 ms late after 5 s.
+Both tests first run without the pauses, and then meet their limit of 100 ms.
+
 `random-14000941` and `random-8000487` still fail, and are not traced to a cause. In the first, the late requests coincide with rendition
 switches; in the second, the player learns of the chunks through a TCP queue. `random-10087` now passes, although no change aims at it.

@@ -76,3 +76,15 @@ About 670 further ones on later builds had one such failure, the paused leader a
 - The controls keep the times of the last four breaks. A leader that misses more also ends the match at the edges' last chunk.
 - A leader that misses both commands, and gets no controls for 3 s after its return, still puts the break into the match. `has_plausible_match_end` therefore stays.
 - An edge that lacks the control too takes a returning leader's chunks, and reports them. They then belong to the match.
+
+`late_leader_test.cpp` has expected failures for all but the second. Its match has 185 chunks, and the edges lose the leader 2 s before
+`end-match`. The viewer's token expires during the match. Each test first runs without its trigger, and the viewer then plays 147 chunks and logs 38 skips.
+
+| Trigger | Without it | Played | Skips | Error |
+|---|---|---|---|---|
+| The leader misses both commands of a 20 s break, and gets them 5 s after its return | After 1.5 s | 147 | 497 | 459 skips of chunks that follow the match |
+| The same with a break of 1 s | After 1.5 s | 211 | 83 | The viewer plays chunks that follow the match, although its token has expired |
+| One of two edges lacks `end-match` too, and the leader returns after 5 s | Both have it | 203 | 100 | The viewer plays chunks of the break, and logs others as skips |
+| The leader returns after 100 s | After 60 s | 147 | 0 | The last 38 chunks remain a `gap`, although the edges answer |
+
+With a break of 70 s, the first case also leaves a `gap` and no skip, as `has_plausible_match_end` intends.
