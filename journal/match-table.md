@@ -55,5 +55,7 @@ The reasons are model-labelled.
 About 40 more files pass on or compare a match, its end or its tag under other names, such as `match_tag` and `MatchTable`. Of the 14 files that left
 the search, 9 are among them, and `match.h` and `match.cpp` are new. The dashboard and the report use a match only as a period.
 
+The [late ends of a match](late-match-end.md) then added five files, for 70.
+
 The player, the edge, the origin and `wire` alone are 36 files, and nearly all decide something by the match. Renaming `end_match()` would remove six
 files from the search and no knowledge, so it was not done. One further change is worthwhile: the edge's three checks could share a file.

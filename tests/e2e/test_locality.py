@@ -159,7 +159,7 @@ def measure_needed_slot_share(directory, *options):
 
 def test_pools_lend_all_slots_where_the_viewers_are_at_other_sites(tmp_path):
     shares = [measure_needed_slot_share(tmp_path, "--seed", seed) for seed in range(1, 11)]
-    assert median(shares) > 0.995, shares
+    assert median(shares) > 0.995 and min(shares) > 0.95, shares
 
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
