@@ -20,6 +20,7 @@ class DirectAllocatorTest : public testing::Test {
 
   DirectAllocatorTest() {
     context.is_unavailable = false;
+    context.index = &index;
     context.ledger.set_conditions(now, {});
     context.ledger.set_stripe_rate({}, stripe_rate);
     context.ledger.set_capacity(stripe_rate * 1000);
@@ -68,6 +69,7 @@ class DirectAllocatorTest : public testing::Test {
   SequenceNumber sequence = SequenceNumber::from_parts(1, 0);
   RecordingNetwork network;
   IdleListener listener;
+  StreamIndex index;
   EdgeContext context{make_edge_config(), network, listener, now};
   PlayerSessions sessions{context};
   DirectAllocator allocator{context, sessions};

@@ -88,6 +88,7 @@ class EgressQueueTest : public testing::Test {
   std::size_t added_count = 0;
   bool requests_repairs = false;  // Of one further stripe of each chunk, for each player.
   IdleListener listener;
+  StreamIndex index;
   EdgeContext context{make_edge_config(), network, listener, now};
   EgressQueue& queue = context.queue;
 };
@@ -213,6 +214,7 @@ TEST_F(EgressQueueTest, RefusesRepairsAndKeepsEveryGrantWhileCpuTimeIsShort) {
 
 TEST_F(EgressQueueTest, RefusesAGrantForARenewalIntervalWhileCpuTimeIsShort) {
   context.is_unavailable = false;
+  context.index = &index;
   PlayerSessions sessions{context};
   DirectAllocator allocator{context, sessions};
   ASSERT_TRUE(sessions.attach_session(now, 0, {}));
