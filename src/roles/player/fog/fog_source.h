@@ -95,14 +95,6 @@ struct FogSource {
   [[nodiscard]] bool is_silent() const { return state >= SourceState::suspect; }
   [[nodiscard]] bool is_ending() const { return replacement != Replacement::none; }
   [[nodiscard]] bool is_healthy() const { return !is_silent() && !is_ending() && !is_trial; }
-  // A suspect that answers, or has had no time to, may only wait for its feed. It then returns with
-  // its backlog.
-  [[nodiscard]] bool is_intact(TimePoint now) const {
-    const bool is_stalled =
-        state == SourceState::suspect && (has_answered || now - state_time < rtt * 5 / 4);
-    return (state == SourceState::live || is_stalled) && has_delivered && !is_ending() &&
-           !tracker.is_lossy(now);
-  }
 };
 
 }  // namespace fogrelay::player

@@ -68,14 +68,6 @@ class FogSources {
 
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
-  // The stripes whose sources work, or have only stalled.
-  [[nodiscard]] std::size_t count_intact_stripes(TimePoint now) const {
-    StripeSet stripes;
-    for (const FogSource& source : sources_) {
-      if (source.is_intact(now)) stripes |= source.get_stripes();
-    }
-    return stripes.count();
-  }
   // The node of the source that last ceased to be live and healthy.
   [[nodiscard]] std::uint64_t get_lost_node_id() const { return lost_node_id_; }
   [[nodiscard]] RetiredSources& get_retired_sources() { return retired_sources_; }

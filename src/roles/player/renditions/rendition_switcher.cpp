@@ -243,9 +243,7 @@ bool RenditionSwitcher::must_step_down(TimePoint now, bool is_refused) const {
   const bool is_due =
       delay > scale_duration(deadline, blocked_delay_ratio) ||
       (held_time && now - *held_time > scale_duration(deadline, step_down_age_ratio));
-  // After a short outage, a step down would only add its fetches to the backlog.
-  const std::size_t loss_count =
-      losses_.count_lasting_losses(timeline_.get_fog().count_intact_stripes(now));
+  const std::size_t loss_count = losses_.count_recent_losses();
   // A viewer is lowered only after a refusal or a delay of its own. See docs/promises.md.
   const bool was_delayed = now - delayed_release_time_ < delayed_release_lifetime;
   if (client_.has_surge(now) && find_step_down_sequence().is_set() && (is_refused || was_delayed))

@@ -34,9 +34,7 @@ void ArrivalTracker::add_arrival(TimePoint now, const StripeHeader& header,
   const std::uint32_t distance = get_distance(sequence);
   counts_.expected_count += distance;
   counts_.lost_count += distance - 1;
-  const bool is_omitted = omitted_sequence_ > highest_.sequence && distance > 1;
-  if (is_omitted) ++omitted_count_;
-  if (distance > (is_omitted ? 2 : 1)) previous_gap_time_ = std::exchange(gap_time_, now);
+  if (omitted_sequence_ > highest_.sequence && distance > 1) ++omitted_count_;
   if (distance > min_outage_count) outage_ = {highest_.sequence, sequence};
   if (header.omits_next) omitted_sequence_ = sequence.get_next();
   previous_ = std::exchange(highest_, {sequence, now});

@@ -50,12 +50,6 @@ class ArrivalTracker {
     return std::min(usual_lag_, 2 * chunk_interval) + get_margin(chunk_interval);
   }
 
-  // True if the newest stripe followed a gap, and so did another recent one. An outage leaves one
-  // gap.
-  [[nodiscard]] bool is_lossy(TimePoint now) const {
-    return gap_time_ == highest_.time && previous_gap_time_ > now - gap_lifetime;
-  }
-
   struct Counts {
     std::uint32_t expected_count = 0;
     std::uint32_t lost_count = 0;
@@ -65,7 +59,6 @@ class ArrivalTracker {
 
  private:
   static constexpr std::uint64_t max_counted_gap = 128;
-  static constexpr Duration gap_lifetime = 1500ms;
   static constexpr Duration min_reorder_margin = 8ms;
   struct Arrival {
     SequenceNumber sequence;
@@ -93,8 +86,6 @@ class ArrivalTracker {
   Arrival previous_;
   TimePoint pace_time_ = infinite_past;  // The source's backlog proceeds from this time.
   SequenceNumber omitted_sequence_;
-  TimePoint gap_time_ = infinite_past;  // These two exclude announced omissions.
-  TimePoint previous_gap_time_ = infinite_past;
   std::pair<SequenceNumber, SequenceNumber> outage_;  // The arrivals around the last long gap.
   Duration usual_lag_{};                              // A minimum that rises slowly.
   std::optional<Duration> max_error_;

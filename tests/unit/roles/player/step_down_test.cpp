@@ -104,30 +104,6 @@ TEST(StepDownTest, ShortOutageLowersOnlyPlayersThatWereRefusedOrDelayed) {
   }
 }
 
-// The parameter is the time of the outage within the keyframe interval, in ms.
-class FeedOutagePhaseTest : public testing::TestWithParam<int> {};
-
-TEST_P(FeedOutagePhaseTest, MostPlayersKeepTheirRenditionWhileTheirNodesAnswer) {
-  SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
-  const std::vector<TestNode*> players = add_settled_players(cluster);
-  cluster.run_for(std::chrono::milliseconds{GetParam()});
-  const TimePoint end_time = cluster.get_time() + 800ms;
-  for (TestNode* node : cluster.get_fog_nodes()) {
-    node->filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
-      return !cluster.is_edge(source) || cluster.get_time() >= end_time;
-    };
-  }
-  cluster.run_for(5s);
-  std::ptrdiff_t lowered_count = 0;
-  for (const TestNode* player : players) {
-    expect_continuous_playback(*player);
-    lowered_count += std::ranges::count(player->renditions, std::pair{500, SwitchReason::shortage});
-  }
-  EXPECT_LE(lowered_count, player_count / 4);
-}
-
-INSTANTIATE_TEST_SUITE_P(Phases, FeedOutagePhaseTest, testing::Values(0, 500));
-
 TEST(StepDownTest, OnlyAPlayerWithALowerRenditionHoldsKeyframes) {
   SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
   const std::vector<TestNode*> players = add_settled_players(cluster);
@@ -159,14 +135,6 @@ TEST(StepDownTest, RecentRaiseFallsBackToTheEntitlement) {
   EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{lowest_rate, SwitchReason::shortage}));
   state.is_raise_recent = true;
   EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{state.admitted_rate, SwitchReason::shortage}));
-}
-
-TEST(SourceLossesTest, IntactStripesOffsetLossesHoweverOftenTheyWereLost) {
-  SourceLosses losses;
-  for (const std::size_t live_count : {20, 8, 18, 12}) losses.record_supply({}, live_count);
-  EXPECT_EQ(losses.count_recent_losses(), 18);
-  EXPECT_EQ(losses.count_lasting_losses(12), 8);
-  EXPECT_EQ(losses.count_lasting_losses(22), 0);
 }
 
 TEST(SourceLossesTest, CountsOnlyRecentLossesOfNeededStripes) {
