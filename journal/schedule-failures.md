@@ -26,7 +26,7 @@ raise and the request of its train, and their gaps passed for a line of 1 Mbps. 
 [short-outages](short-outages.md) tried a dozen changes to the recovery, without a gain on new schedules. Turning the step down off
 removed nearly all skips from five failing schedules: 22 instead of 646 in 15 runs. Every source that fell silent counted
 as lost for 4 s, even if it answered or had returned. The whole audience then switched, and its fetches and the new feeds took the
-edges' capacity just when the backlog needed it. A loss now counts only while no *intact* source makes up for it: one that is live, or a
+edges' capacity just when the backlog needed it. We let a loss count only while no *intact* source makes up for it: one that is live, or a
 suspect that has answered or has had no time to.
 
 Throttled nodes answer and return too, and their players must step down. These ways to tell them apart were tried:
@@ -36,7 +36,7 @@ Throttled nodes answer and return too, and their players must step down. These w
 | No further condition | Nearly no skips | 12% of the viewers skip |
 | It has been lost more than once | 4 of the 6 worst new schedules still fail | Unchanged |
 | It has had two gaps in 1.5 s | 3 of 6 | About unchanged |
-| The same, and its newest stripe followed one (chosen) | 2 of 6 | 29 skips in six runs, against 14 |
+| The same, and its newest stripe followed one (the best) | 2 of 6 | 29 skips in six runs, against 14 |
 
 Waiting only until the supply is complete again made it worse, because the same players then switched later.
 
@@ -47,6 +47,20 @@ Waiting only until the supply is complete again made it worse, because the same 
 
 One of the 48 became clearly worse, with 103 skips instead of 17. A short drop of the path MTU (schedule 100060169) still causes a step
 down, because small chunks pass it and leave several gaps. So does an outage in which the nodes cannot answer.
+
+### The change was reverted
+
+Commit 57057a07 has it. The full tests then showed its cost in a power cut: 35% of the fog nodes die on four small edges with `low_delay`.
+
+| 60 seeds | On time |
+|---|---|
+| b6db2d19 | 99.92% |
+| With the change | 99.86%, and 98.2% in the worst seed |
+| The same build, counting every loss again | 99.93% |
+
+Fewer players stepped down in the two worst runs. We suspect that a replacement makes up for a loss although it has no capacity to spare. With the change,
+`transient-fog-cpu-limit` also failed on 6 of 18 seeds, against 1 at b6db2d19. A power cut matters more than a short outage, so the change was reverted,
+and short outages still cause skips on a full ladder. The next attempt should let only the lost source itself cancel its loss.
 
 ## A step down without a shortage
 
