@@ -1,10 +1,10 @@
 # Traces of the last run of random schedules
 
-The run has the seeds from 100110000, at `67e518e2`. This page covers its failures of the rules about the skip log, false skips, access,
+The search ran seeds from 100110000 at `67e518e2`, and restarted from 100120000 at `927f4f2c`. This page covers its failures of the rules about the skip log, false skips, access,
 integrity, order and durability, and its assertions, crashes, timeouts and invalid runs. The verdicts are model-labelled.
 
 | Seed | Rule | Cause | Fix |
 |---|---|---|---|
-| 100110103 | `skip_not_logged` | The product. An edge's report of the match's end named three missing chunks, but a report gives no chunk a deadline. A partition then kept the end record and all further reports from the player, which reported `ended` with those chunks in its `gap` | They expire one playout deadline after the report |
+| 100110103 | `skip_not_logged` | The product. An edge's report of the match's end named three missing chunks, but a report gives no chunk a deadline. A partition then kept the end record and all further reports from the player, which reported `ended` with those chunks in its `gap` | None: `random-100110103`. The seed passes if `MatchEnd` expires the reported chunks one playout deadline after the report. That change came after the roles were frozen |
 | 100110606 | `decodable_chunk_skipped` | The player had 22 stripes, but not the content key, because a partition of 6 s began just after its admission to a new match. The partition dropped a request for the key 300 ms before the deadline, and ended 37 ms later. The next request left 10 ms after the deadline. The skip is true. The checker does not record content keys, and allows six RTTs after a partition, which is less than the player's retry interval of 300 ms | None: `random-100110606` |
 | 100110263 | Invalid: no audit | One origin is down for good, and a second loses its disk. By the code of `verify_log`, only one log of three is then verified, so the origins refuse readers, as designed. The checker counts two running origins as a majority, and expects an audit. `b6db2d19` does the same | None |
