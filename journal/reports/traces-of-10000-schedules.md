@@ -8,3 +8,5 @@ integrity, order and durability, and its assertions, crashes, timeouts and inval
 | 100110103 | `skip_not_logged` | The product. An edge's report of the match's end named three missing chunks, but a report gives no chunk a deadline. A partition then kept the end record and all further reports from the player, which reported `ended` with those chunks in its `gap` | None: `random-100110103`. The seed passes if `MatchEnd` expires the reported chunks one playout deadline after the report. That change came after the roles were frozen |
 | 100110606 | `decodable_chunk_skipped` | The player had 22 stripes, but not the content key, because a partition of 6 s began just after its admission to a new match. The partition dropped a request for the key 300 ms before the deadline, and ended 37 ms later. The next request left 10 ms after the deadline. The skip is true. The checker does not record content keys, and allows six RTTs after a partition, which is less than the player's retry interval of 300 ms | None: `random-100110606` |
 | 100110263 | Invalid: no audit | One origin is down for good, and a second loses its disk. By the code of `verify_log`, only one log of three is then verified, so the origins refuse readers, as designed. The checker counts two running origins as a majority, and expects an audit. `b6db2d19` does the same | None |
+| 100121111 | `delivered_chunk_skipped` | The product. The origin had `start-match` late, so a match of 1.1 s had only its last chunk under the new key. An edge's report of the end named that chunk without the key. The player asked once it had verified the chunk, 527 ms before the deadline, over TCP with an RTT of over 400 ms and 30% loss, and had no key by the skip. The skip is true | None: `random-100121111`. The report could carry the key of the chunk that it names |
+| 100121247 | `skip_not_logged` | The product. An `end-match` and its `start-match` came while all origins and edges were down. The former reached only the schedulers, which exchange no controls with the origins. The new leader knew only the time of the next break, so `find_match_end` ended the match at the edges' last chunk. That omits one later chunk, which was published a second before the command | None: `random-100121247`. Each `end-match` could repeat the times of the earlier breaks |
