@@ -13,6 +13,7 @@ integrity, order and durability, and its assertions, crashes, timeouts and inval
 | 100122415 | `delivered_chunk_skipped` | The product. The player held a verified keyframe for a possible switch, and its account changed just after that chunk's deadline. `release_overdue_chunks` does not end the hold, as `end_match` does, so the next session logged the chunk as a skip | None: `random-100122415`. The seed passes if that function calls `hold_keyframes({UINT64_MAX})` |
 | 100124005 | `delivered_chunk_skipped` | The product. The player was admitted just after `start-match`, before the first chunk with the match's key. It asked two edges for that key, whose TCP connections had stalled. It asked the other two a second later, and their answer came 54 ms after the skip | None: `random-100124005` |
 | 100125097 | `skip_logged_twice` | The product. After a change of account, the admission to the next match left an open range of the previous match from chunk 54 on. The new session started at that chunk too, and `pass_range` added it to a second range. `covers_match` includes earlier matches, so the index resolved both ranges to that chunk | None: `random-100125097`. `MissedRanges` could remove each logged chunk from all ranges |
+| 100125897 | `skip_before_deadline` | The product. The origins were down at `end-match`, and the index ended the match 22 s later, for a reason that we did not trace. The player had reported `ended` by then. The log emits the skips that the index resolves at once, without their deadlines, and the last chunk was only 1.7 s old | None: `random-100125897` |
 
 100110606, 100121111 and 100124005 share a precondition: an edge admits a player to a new match before the origin has `start-match`, so the
 admission cannot carry the match's first key. We saw the missing key in a debug build for the last two, and inferred it for the first.
