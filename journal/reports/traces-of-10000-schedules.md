@@ -1,7 +1,7 @@
 # Traces of the last run of random schedules
 
 The search ran seeds from 100110000 at `67e518e2`, and restarted from 100120000 at `927f4f2c`. This page covers its failures of the rules about the skip log, false skips, access,
-integrity, order and durability, and its assertions, crashes, timeouts and invalid runs. The verdicts are model-labelled.
+integrity, order and durability, and its assertions, crashes, timeouts and invalid runs. It ends at about seed 100127000. The verdicts are model-labelled.
 
 | Seed | Rule | Cause | Fix |
 |---|---|---|---|
@@ -14,6 +14,8 @@ integrity, order and durability, and its assertions, crashes, timeouts and inval
 | 100124005 | `delivered_chunk_skipped` | The product. The player was admitted just after `start-match`, before the first chunk with the match's key. It asked two edges for that key, whose TCP connections had stalled. It asked the other two a second later, and their answer came 54 ms after the skip | None: `random-100124005` |
 | 100125097 | `skip_logged_twice` | The product. After a change of account, the admission to the next match left an open range of the previous match from chunk 54 on. The new session started at that chunk too, and `pass_range` added it to a second range. `covers_match` includes earlier matches, so the index resolved both ranges to that chunk | None: `random-100125097`. `MissedRanges` could remove each logged chunk from all ranges |
 | 100125897 | `skip_before_deadline` | The product. The origins were down at `end-match`, and the index ended the match 22 s later, for a reason that we did not trace. The player had reported `ended` by then. The log emits the skips that the index resolves at once, without their deadlines, and the last chunk was only 1.7 s old | None: `random-100125897` |
+| 100126567 | `expired_account_got_key` | The product. The leader hands over after a rendition outage, about 0.2 s after it has `end-match`. At the successor's first chunk, `ChunkSealer` has the match's key with the break's serial, so that key seals the whole break of 8 s. The next match has a new key. We did not find why `observe_span` missed this | None: `random-100126567` |
+| 100126871 | Invalid: no audit | Not traced | None |
 
 100110606, 100121111 and 100124005 share a precondition: an edge admits a player to a new match before the origin has `start-match`, so the
 admission cannot carry the match's first key. We saw the missing key in a debug build for the last two, and inferred it for the first.
