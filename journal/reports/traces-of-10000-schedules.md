@@ -19,3 +19,30 @@ integrity, order and durability, and its assertions, crashes, timeouts and inval
 
 100110606, 100121111 and 100124005 share a precondition: an edge admits a player to a new match before the origin has `start-match`, so the
 admission cannot carry the match's first key. We saw the missing key in a debug build for the last two, and inferred it for the first.
+
+## Totals
+
+Both runs have the default mix of classes. Nobody had seen the second run's seeds before its build was fixed.
+
+| Schedules with | Of 5,000 from 100060000, at `b6db2d19` | Of 10,000 from 100120000, at `927f4f2c` |
+|---|---|---|
+| An unlogged skip | 13 | 4 |
+| A doubled, early or false skip | 3 | 3 |
+| Wrong access | 2 | 1 |
+| A lost chunk | 1 | 0 |
+| Any of those four | 18 | 8 |
+| A skip of a chunk that had arrived | 17 | 5 |
+| A failed assertion, a crash or a wrong byte | 0 | 0 |
+| Any rule | 158 | 171 |
+
+The target for the first four rows was none. **Part of the gain is the checker's:** it now accepts a `gap` where no server could name the chunks
+([match ends](../late-match-end.md#the-limit), [sessions](../skips-across-sessions.md)), and no longer counts a previous session's stripes as delivered, which
+explains [most of that row](../avoidable-skips.md). A model that had not written those changes [reviewed each](audit-of-wrong-answers.md#reviews).
+
+The run at `67e518e2` was stopped after about 1,700 schedules, of which 43 failed, because we [reverted a change](../schedule-failures.md#the-change-was-reverted).
+
+The last 3,000 schedules came too late to trace. 100128602, 100128641 and 100129321 have an unlogged skip, and 100128862 logs one between matches; these are saved.
+100127413 and 100127455 skip a chunk that had arrived, and 100127958 is invalid.
+
+On `match-day` at a quarter of its size, with seeds 55001 to 55003, `b6db2d19` carried 998, 994 and 998 viewers without a skip. A build shortly before `67e518e2` carried 999, 994 and 998,
+with one skip in each of two runs. The p99 delay was 1.24 s in all six.
