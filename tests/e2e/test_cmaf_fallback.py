@@ -27,6 +27,12 @@ class CdnHandler(SourceHandler):
             cdn.condition.wait_for(lambda: self.path in cdn.objects, 3)
         if cdn.fault == "other bytes":
             return self.send_body(bytes(400_000))
+        if cdn.fault == "existing range" and (text := self.headers.get("Range")):
+            offset = int(text.removeprefix("bytes=").split("-")[0])
+            content = bytes(cdn.objects[self.path].content[offset:])
+            bounds = f"bytes {offset}-{offset + len(content) - 1}/*"
+            self.send_head(206, {"Content-Length": str(len(content)), "Content-Range": bounds})
+            return self.wfile.write(content)
         if cdn.fault == "truncation":
             content = cdn.objects[self.path].content
             self.send_head(200, {"Content-Length": str(len(content))})
@@ -165,6 +171,19 @@ def test_response_is_aborted_if_the_cdn_has_another_version(source, start_cluste
     with pytest.raises(http.client.IncompleteRead) as error:
         response.read()
     assert source.wait_for_object(path).startswith(content + error.value.partial)
+
+
+def test_open_range_continues_to_the_end_of_a_growing_segment(source, start_cluster):
+    cluster = start_live_cluster(source, start_cluster, "cdn_spread_ms=0")
+    gateway = Gateway(cluster, cdn_url=start_cdn(source, "existing range").url)
+    path = TEMPLATE.format(source.get_latest_number(TEMPLATE) + 2)
+    source.wait_for_part("0", source.get_latest_number(TEMPLATE) + 1, 0)
+    responses = {
+        offset: gateway.open_path(path, {"Range": f"bytes={offset}-"}) for offset in (0, 100)
+    }
+    cluster.kill_member(cluster.get_members("edge")[0])
+    for offset, response in responses.items():
+        assert response.read() == source.wait_for_object(path)[offset:]
 
 
 def test_backup_cdn_replaces_one_that_fails(source, start_cluster):

@@ -131,12 +131,12 @@ def get_result(viewer):
     return viewer.execute_script("return window.result")
 
 
-def start_live_download(viewer):
+def start_live_download(viewer, headers=None):
     """Returns the path of a segment whose response is in progress."""
     viewer.wait_for_state("delivering")
     path = f"/hls/video0/{viewer.broadcast.source.get_latest_number('/hls/video0/{}.m4s') + 1}.m4s"
     wait_until(lambda: path in viewer.broadcast.source.objects, path)
-    start_download(viewer, path)
+    start_download(viewer, path, headers)
     wait_until(lambda: viewer.execute_script("return window.result.size"), "the first bytes")
     return path
 
@@ -153,6 +153,11 @@ def test_response_continues_only_from_a_cdn_with_the_same_bytes(internet):
             assert get_result(viewer)["size"] == len(broadcast.read_content(path)), fault
             assert viewer.get_statistics()["continuedCount"] == 1
             wait_until(lambda: viewer.check_objects() == 1, "the response's hash")
+
+        viewer.open_page(0, cdnUrl=broadcast.start_cdn(home, "existing range").url)
+        path = start_live_download(viewer, {"Range": "bytes=100-"})
+        viewer.execute_script("window.gateway.destroy()")
+        assert get_result(viewer)["size"] == len(broadcast.read_content(path)) - 100
 
         viewer.open_page(0, cdnUrl=cdn.url, stream="other")
         viewer.wait_for_state("waiting")

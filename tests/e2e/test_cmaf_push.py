@@ -4,6 +4,7 @@ Each packager uploads through a recorder, which forwards every request as it arr
 """
 
 import contextlib
+import gzip
 import http.client
 import signal
 import socket
@@ -225,6 +226,22 @@ def test_uploads_need_the_key_and_status_names_each_refusal(start_cluster):
     assert send_request(port, "GET", f"/{KEY}/hls/live.mpd")[0] == 405
     assert send_request(port, "PUT", f"/{KEY}/a", None, {"Content-Length": 2**26 + 1})[0] == 413
     assert KEY not in read_status(cluster)
+
+
+def test_compressed_upload_is_decoded_or_refused(start_cluster):
+    (port,) = ports = find_free_ports(1)
+    cluster = start_receiver(start_cluster, ports)
+    path, body = f"/{KEY}/hls/live.mpd", gzip.compress(b"<ht") + gzip.compress(b"ml/>")
+    for content, headers, status in [
+        (body[:-1], {"Content-Encoding": "gzip"}, 400),
+        (b"<html/>", {"Content-Encoding": "gzip"}, 400),
+        (gzip.compress(bytes(2**26 + 1)), {"Content-Encoding": "gzip"}, 413),
+        (body, {"Content-Encoding": "br"}, 415),
+        (b"<html/>", {"Content-Range": "bytes 7-13/*"}, 400),
+        (body, {"Content-Encoding": "GZip"}, 200),
+    ]:
+        assert send_request(port, "PUT", path, content, headers)[0] == status, headers
+    wait_until(lambda: "the root element is <html>" in read_status(cluster), "the decoded MPD")
 
 
 def test_up_refuses_an_invalid_push_url(tmp_path):

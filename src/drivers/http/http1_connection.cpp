@@ -105,6 +105,8 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   }
 
   void start_stream(HttpResponse head, QueueLimits limits) {
+    // A client of HTTP/1.0 takes an orderly close for the end of the body.
+    if (head.is_chunked && !accepts_chunks_) socket_->set_reset_on_close(true);
     is_chunked_ = head.is_chunked &= accepts_chunks_;
     // The response to HEAD ends at once, while the handler still uses the stream.
     keep_alive_ &= is_chunked_ && !is_head_request_;
@@ -261,13 +263,16 @@ void Connection::start_upload() {
 
 void Connection::read_upload() {
   std::string& body = parser_->get().body();
-  if (!body.empty()) upload_->add_bytes(to_byte_view(body));
+  if (const std::optional<HttpResponse> refusal = upload_->add_bytes(to_byte_view(body))) {
+    upload_.reset();
+    return send_response(*refusal);
+  }
   body.clear();
+  socket_->close_after(context_.config.request_timeout, /*awaits_client=*/false);
   if (parser_->is_done()) {
     keep_alive_ = parser_->keep_alive();
-    return send_response(std::exchange(upload_, nullptr)->finish());
+    return std::exchange(upload_, nullptr)->finish(std::make_shared<Responder>(shared_from_this()));
   }
-  socket_->close_after(context_.config.request_timeout, /*awaits_client=*/false);
   input_.set_read_limit(2 * BoundedReadBuffer::max_unparsed_size);
   input_.reserve(BoundedReadBuffer::max_unparsed_size);  // The capacity limits each read.
   beast_http::async_read_some(*socket_, input_, *parser_,

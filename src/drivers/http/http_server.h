@@ -72,8 +72,9 @@ class HttpResponder {
 class HttpUpload {
  public:
   virtual ~HttpUpload() = default;
-  virtual void add_bytes(ByteView bytes) = 0;
-  [[nodiscard]] virtual HttpResponse finish() = 0;
+  // A response refuses the rest of the body.
+  [[nodiscard]] virtual std::optional<HttpResponse> add_bytes(ByteView bytes) = 0;
+  virtual void finish(std::shared_ptr<HttpResponder> responder) = 0;
 };
 // A response answers the request without reading its body.
 using UploadDecision = std::variant<std::unique_ptr<HttpUpload>, HttpResponse>;

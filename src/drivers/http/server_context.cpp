@@ -13,6 +13,10 @@ bool matches_path(std::string_view pattern, std::string_view path) {
                                 : path == pattern;
 }
 
+HttpResponse create_exception_response(const std::exception& exception) {
+  return {.status = 500, .body = fmt::format("{}\n", exception.what())};
+}
+
 }  // namespace
 
 void ServerContext::dispatch_request(HttpRequest request, std::string_view target,
@@ -26,7 +30,12 @@ void ServerContext::dispatch_request(HttpRequest request, std::string_view targe
     request.query.emplace(parameter.key, parameter.value);
   }
   request.target = target;
-  if (interceptor && interceptor(request, responder)) return;
+  const std::shared_ptr<HttpResponder> original_responder = responder;
+  try {
+    if (interceptor && interceptor(request, responder)) return;
+  } catch (const std::exception& exception) {
+    return original_responder->send(create_exception_response(exception));
+  }
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : routes) {
     if (!matches_path(route.path, request.path)) {
@@ -39,7 +48,7 @@ void ServerContext::dispatch_request(HttpRequest request, std::string_view targe
     try {
       route.handler(request, responder);
     } catch (const std::exception& exception) {
-      responder->send({.status = 500, .body = fmt::format("{}\n", exception.what())});
+      responder->send(create_exception_response(exception));
     }
     return;
   }

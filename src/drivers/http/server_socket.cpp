@@ -75,7 +75,13 @@ Address ServerSocket::get_source() const {
   return source;
 }
 
+void ServerSocket::set_reset_on_close(bool is_enabled) {
+  ErrorCode ignored_error;
+  std::ignore = socket_.set_option(asio::socket_base::linger(is_enabled, 0), ignored_error);
+}
+
 void ServerSocket::shut_down_sending() {
+  set_reset_on_close(false);
   ErrorCode ignored_error;
   std::ignore = socket_.shutdown(asio::ip::tcp::socket::shutdown_send, ignored_error);
 }

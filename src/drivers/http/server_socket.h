@@ -61,7 +61,9 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   // Replaces the previous timeout. If `awaits_client`, the connection may be evicted until then.
   void close_after(Duration timeout, bool awaits_client = true);
   void cancel_timeout();
-  void shut_down_sending();
+  // While this is enabled, close() and the end of the process reset the connection.
+  void set_reset_on_close(bool is_enabled);
+  void shut_down_sending();  // Disables the reset.
   void close();
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   // Unset unless the connection waits for its client.

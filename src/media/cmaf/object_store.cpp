@@ -4,6 +4,7 @@
 
 #include "base/byte_writer.h"
 #include "base/map_lookup.h"
+#include "media/cmaf/query.h"
 
 namespace fogrelay::cmaf {
 namespace {
@@ -49,6 +50,8 @@ bool ObjectStore::add_chunk(TimePoint now, const PlayedChunk& chunk) {
   chunk_time_ = now;
   if (std::exchange(track_id_, chunk.track_id) != chunk.track_id) leave_rendition();
   if (chunk.is_discontinuity) handle_gap();
+  if (std::exchange(is_silent_, false) && gap_count_ != chunk_gap_count_)
+    outage_gap_count_ = gap_count_;
   for (ByteView payload = chunk.payload; !payload.empty();) {
     const std::optional<ObjectRecord> record = read_object_record(payload);
     if (!record || !add_record(now, *record)) {
@@ -57,6 +60,7 @@ bool ObjectStore::add_chunk(TimePoint now, const PlayedChunk& chunk) {
     }
     evict_blocks(now);
   }
+  chunk_gap_count_ = gap_count_;
   return true;
 }
 
@@ -69,6 +73,7 @@ void ObjectStore::handle_gap() {
 
 // It is no gap: a failover continues the track exactly, with playlists that may be older.
 void ObjectStore::handle_silence() {
+  is_silent_ = true;
   for (auto& [id, object] : objects_) object.is_expected_ = false;
   for (auto& [id, document] : documents_) document.is_current = false;
 }
@@ -82,6 +87,12 @@ void ObjectStore::handle_timeout(TimePoint now) {
   std::erase_if(documents_, [&](const auto& entry) {
     return now - entry.second.update_time > document_retention;
   });
+  std::erase_if(parameter_times_,
+                [&](const auto& entry) { return now - entry.second > document_retention; });
+}
+
+bool ObjectStore::is_run_confirmed(const StoredObject& object) const {
+  return object.blocks_.empty() || (!is_silent_ && object.gap_count_ >= outage_gap_count_);
 }
 
 const StoredObject* ObjectStore::find_object(std::string_view name) const {
@@ -101,6 +112,7 @@ bool ObjectStore::add_record(TimePoint now, const ObjectRecord& record) {
       return add_document_part(now, record);
     case RecordKind::announcement:
       open_object(now, record).name_ = to_string_view(record.body);
+      record_parameters(now, to_string_view(record.body));
       break;
     case RecordKind::copy: {
       const std::optional<CopySource> source = parse_copy_source(record.body);
@@ -221,11 +233,18 @@ void ObjectStore::discard_previous_run() {
                 [&](const auto& entry) { return entry.second.gap_count != gap_count_; });
 }
 
+void ObjectStore::record_parameters(TimePoint now, std::string_view name) {
+  for (const QueryParameter& parameter : split_query(name))
+    parameter_times_[std::string{parameter.name}] = now;
+}
+
 void ObjectStore::set_source(std::string text) {
   SourceDescription source = parse_source_description(text).value_or(SourceDescription{});
   if (source_.run_id != 0 && source.run_id != source_.run_id) {
     ++gap_count_;
     discard_previous_run();
+  } else if (source_.run_id != 0) {
+    outage_gap_count_ = 0;
   }
   source_ = std::move(source);
   source_text_ = std::move(text);
@@ -244,6 +263,7 @@ bool ObjectStore::add_document_part(TimePoint now, const ObjectRecord& record) {
     if (auto text = decode_content(*encoded, source_text_)) set_source(std::move(*text));
     return true;
   }
+  record_parameters(now, encoded->name.substr(0, encoded->name.find('#')));
   StoredDocument* previous = find_value(documents_, record.object_id);
   if (previous != nullptr && encoded->version < previous->version) {
     if (previous->gap_count != gap_count_) {

@@ -92,6 +92,13 @@ class ObjectStore {
   // These return nullptr for an unknown name. A result is valid until the store changes.
   [[nodiscard]] const StoredObject* find_object(std::string_view name) const;
   [[nodiscard]] const StoredDocument* find_document(std::string_view name) const;
+  // False if the packager may have restarted unnoticed since the bytes of `object` arrived.
+  [[nodiscard]] bool is_run_confirmed(const StoredObject& object) const;
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
+  // True if the source's own URLs have a query parameter `name`, which so selects an object.
+  [[nodiscard]] bool is_source_parameter(const std::string& name) const {
+    return parameter_times_.contains(name);
+  }
   [[nodiscard]] const SourceDescription& get_source() const { return source_; }  // Empty at first.
   [[nodiscard]] const std::map<ObjectId, StoredObject>& get_objects() const { return objects_; }
   [[nodiscard]] const std::map<ObjectId, StoredDocument>& get_documents() const {
@@ -112,6 +119,7 @@ class ObjectStore {
   void add_copy(TimePoint now, const ObjectRecord& record, const CopySource& source);
   void add_block(TimePoint now, ObjectId id, std::uint64_t offset, StoredObject::Block block);
   [[nodiscard]] bool add_document_part(TimePoint now, const ObjectRecord& record);
+  void record_parameters(TimePoint now, std::string_view name);
   void set_source(std::string text);
   void truncate_object(StoredObject& object, std::uint64_t offset);
   void replace_bytes(StoredObject& object, std::uint64_t offset);
@@ -127,7 +135,13 @@ class ObjectStore {
   std::string source_text_;
   std::uint64_t last_version_ = 0;
   std::uint64_t gap_count_ = 0;
-  std::deque<BlockEntry> block_queue_;  // Oldest first.
+  std::uint64_t chunk_gap_count_ = 0;  // After the latest chunk.
+  // After the latest gap that was a silence too, unless the run id has shown that the run
+  // continues.
+  std::uint64_t outage_gap_count_ = 0;
+  bool is_silent_ = false;
+  std::map<std::string, TimePoint> parameter_times_;  // When a name last had each.
+  std::deque<BlockEntry> block_queue_;                // Oldest first.
   std::size_t stored_size_ = 0;
   Bytes partial_document_;  // The records of one document are consecutive.
   TrackId track_id_;

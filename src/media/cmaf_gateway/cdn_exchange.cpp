@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/map_lookup.h"
 #include "media/cmaf/document.h"
 #include "media/cmaf_gateway/cors.h"
 
@@ -45,13 +46,14 @@ CdnExchange::CdnExchange(http::HttpServer& server, http_client::Requester& clien
     : server_{server},
       client_{client},
       options_{std::move(options)},
-      has_sent_head_{options_.prefix.stream != nullptr},
+      expected_head_{options_.prefix.stream ? std::optional{ExpectedHead{}} : std::nullopt},
       sent_body_{options_.prefix.body},
       stream_{std::move(options_.prefix.stream)} {}
 
 void CdnExchange::send_request(std::vector<std::string> origins) {
   origins_ = std::move(origins);
   received_body_ = {};
+  skipped_size_ = 0;
   response_error_.clear();
   body_.clear();
   const http::HttpRequest& request = options_.request;
@@ -66,15 +68,21 @@ void CdnExchange::send_request(std::vector<std::string> origins) {
       .handle_end = std::bind_front(&CdnExchange::handle_end, shared_from_this())};
   std::erase_if(forwarded.headers,
                 [](const auto& header) { return !is_forwarded_header(header.first); });
+  // For a range of a growing object, a CDN may send only the bytes that exist (RFC 8673, 2.1). A
+  // rewrite changes the offsets.
+  if (options_.rewrite || (expected_head_ && expected_head_->status != 206))
+    forwarded.headers.erase("range");
   client_.start_request(std::move(forwarded));
 }
 
 bool CdnExchange::handle_head(unsigned status, const http_client::Headers& headers) {
-  if (has_sent_head_ ? status != 200 && status != 206 : status >= 500 && origins_.size() > 1) {
+  const std::string* range = find_value(headers, "content-range");
+  const ExpectedHead received_head{status, range != nullptr ? *range : ""};
+  if (expected_head_ ? *expected_head_ != received_head : status >= 500 && origins_.size() > 1) {
     response_error_ = fmt::format("HTTP status {}", status);
     return false;
   }
-  if (std::exchange(has_sent_head_, true)) return true;
+  if (std::exchange(expected_head_, received_head)) return true;
   http::HttpResponse head = add_cors_headers(
       {.status = status, .content_type = "application/octet-stream", .is_chunked = true});
   for (const auto& [name, value] : headers) {
@@ -97,6 +105,10 @@ bool CdnExchange::handle_head(unsigned status, const http_client::Headers& heade
 
 bool CdnExchange::handle_body(ByteView bytes) {
   options_.pace_body(bytes.size());
+  const auto skipped_size = static_cast<std::size_t>(
+      std::min<std::uint64_t>(bytes.size(), options_.prefix.offset - skipped_size_));
+  skipped_size_ += skipped_size;
+  bytes = bytes.subspan(skipped_size);
   if (!options_.rewrite) return write_bytes(bytes);
   body_ += to_string_view(bytes);
   if (body_.size() <= cmaf::max_document_size) return true;
@@ -125,6 +137,9 @@ void CdnExchange::handle_end(std::string error) {
     } else {
       self->stream_->abort_response();
     }
+    // The client's thread may hold the last reference to `self`, and must not close a connection.
+    self->stream_.reset();
+    self->options_.responder.reset();
   });
 }
 

@@ -37,9 +37,17 @@ class CdnExchange : public std::enable_shared_from_this<CdnExchange> {
   http_client::Requester& client_;
   ExchangeOptions options_;
   std::vector<std::string> origins_;  // The first is the present one.
-  bool has_sent_head_;
+  // What a further response must have, to continue the one whose head the player has received.
+  struct ExpectedHead {
+    unsigned status = 200;
+    std::string content_range;
+
+    bool operator==(const ExpectedHead&) const = default;
+  };
+  std::optional<ExpectedHead> expected_head_;
   BodyDigest sent_body_;
-  BodyDigest received_body_;  // These three are of the present origin's response.
+  BodyDigest received_body_;        // These four are of the present origin's response.
+  std::uint64_t skipped_size_ = 0;  // Of the bytes before ResponsePrefix::offset.
   std::string response_error_;
   std::string body_;                          // Only with a rewrite.
   std::shared_ptr<http::HttpStream> stream_;  // For the server's thread.

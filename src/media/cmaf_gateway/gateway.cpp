@@ -83,9 +83,11 @@ bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
 
 ResponseState Gateway::answer_from_store(OpenRequest& open) {
   const ObjectRequest& request = open.request;
-  // A query may personalise a manifest, but on a segment it is only a token for the CDN.
-  for (const std::string& name :
-       {request.name, request.is_manifest() ? request.name : request.path}) {
+  // A viewer's own parameter may personalise a manifest. On a segment it is a token for the CDN.
+  const std::string source_name = filter_query(request.name, [&](const std::string& parameter) {
+    return request.is_manifest() || store_.is_source_parameter(parameter);
+  });
+  for (const std::string& name : {request.name, source_name}) {
     if (const cmaf::StoredDocument* document = store_.find_document(name))
       return send_document(open, *document);
     if (const auto [first, last] = request.range.value_or(RequestedRange{}); first && last) {
@@ -99,9 +101,20 @@ ResponseState Gateway::answer_from_store(OpenRequest& open) {
       }
     }
     if (const cmaf::StoredObject* object = store_.find_object(name))
-      return open.response.send_bytes(request, *object, *open.responder);
+      return send_object(open, *object);
   }
   return ResponseState::missing;
+}
+
+// Only the CDN is certain to have the present run's bytes under a name from before an outage.
+ResponseState Gateway::send_object(OpenRequest& open, const cmaf::StoredObject& object) const {
+  if (!open.response.get_prefix().stream && !store_.is_run_confirmed(object)) {
+    if (proxy_.has_route(open.http_request)) return ResponseState::missing;
+    // During the outage, no manifest of a later run can have reached the player.
+    if (!store_.is_silent())
+      return get_source().run_id != 0 ? ResponseState::waiting : ResponseState::missing;
+  }
+  return open.response.send_bytes(open.request, object, *open.responder);
 }
 
 ResponseState Gateway::send_document(const OpenRequest& open,

@@ -53,6 +53,8 @@ class Gateway {
   [[nodiscard]] ResponseState answer_from_store(OpenRequest& open);
   [[nodiscard]] ResponseState send_document(const OpenRequest& open,
                                             const cmaf::StoredDocument& document) const;
+  [[nodiscard]] ResponseState send_object(OpenRequest& open,
+                                          const cmaf::StoredObject& object) const;
   [[nodiscard]] bool lags_client(const cmaf::StoredDocument& playlist) const;
   void forward_request(const OpenRequest& open);
   [[nodiscard]] std::optional<UrlRewrite> find_rewrite(const OpenRequest& open) const;

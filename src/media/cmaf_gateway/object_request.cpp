@@ -1,6 +1,9 @@
 #include "media/cmaf_gateway/object_request.h"
 
+#include <utility>
+
 #include "media/cmaf/decimal.h"
+#include "media/cmaf/query.h"
 
 namespace fogrelay::cmaf_gateway {
 namespace {
@@ -40,13 +43,20 @@ ObjectRequest parse_object_request(const http::HttpRequest& request) {
   ObjectRequest result{path, path, parse_range(request.get_header("range").value_or("")),
                        cmaf::parse_decimal(request.get_query_parameter("_HLS_msn").value_or("")),
                        cmaf::parse_decimal(request.get_query_parameter("_HLS_part").value_or(""))};
-  for (std::string_view query = std::string_view{request.target}.substr(path.size());
-       query.size() > 1;) {
-    const std::string_view parameter = query.substr(0, query.find('&', 1)).substr(1);
-    query.remove_prefix(parameter.size() + 1);
-    if (parameter.starts_with("_HLS_") || parameter.starts_with("CMCD=")) continue;
-    result.name += result.name == path ? '?' : '&';
-    result.name += parameter;
+  result.name = filter_query(request.target, [](const std::string& name) {
+    return !name.starts_with("_HLS_") && name != "CMCD";
+  });
+  return result;
+}
+
+std::string filter_query(const std::string& target,
+                         const std::function<bool(const std::string& name)>& is_kept) {
+  std::string result = target.substr(0, target.find('?'));
+  char separator = '?';
+  for (const cmaf::QueryParameter& parameter : cmaf::split_query(target)) {
+    if (!is_kept(std::string{parameter.name})) continue;
+    result += std::exchange(separator, '&');
+    result += parameter.text;
   }
   return result;
 }

@@ -24,5 +24,8 @@ struct ObjectRequest {
 };
 
 [[nodiscard]] ObjectRequest parse_object_request(const http::HttpRequest& request);
+// `target` with only the query parameters for whose name `is_kept` is true.
+[[nodiscard]] std::string filter_query(const std::string& target,
+                                       const std::function<bool(const std::string& name)>& is_kept);
 
 }  // namespace fogrelay::cmaf_gateway

@@ -79,6 +79,7 @@ ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
       return ResponseState::complete;
     }
     head.is_chunked = true;
+    prefix_.offset = offset;
     stream = responder.start_stream(std::move(head), response_queue_limits);
   }
   for (const ByteView block : blocks) {

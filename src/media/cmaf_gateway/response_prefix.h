@@ -21,6 +21,7 @@ struct BodyDigest {
 
 struct ResponsePrefix {
   std::shared_ptr<http::HttpStream> stream;  // Null until the head is sent.
+  std::uint64_t offset = 0;  // In the object, of the body. The head promises all from there on.
   BodyDigest body;
 };
 

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "drivers/http/http_server.h"
 #include "drivers/http_client/http_client.h"
@@ -14,8 +15,11 @@ namespace fogrelay::cmaf_ingest {
 
 class PushReceiver final : public http_client::PolledRequester {
  public:
-  // Throws std::runtime_error if it cannot listen, or cannot read `directory`.
+  // Throws std::runtime_error if it cannot listen, or cannot create `directory`.
   PushReceiver(PushUrl url, const std::filesystem::path& directory);
+  ~PushReceiver() override { server_.stop(); }
+  PushReceiver(const PushReceiver&) = delete;
+  PushReceiver& operator=(const PushReceiver&) = delete;
 
   http_client::RequestId start_request(http_client::Request request) override;
   void cancel_request(http_client::RequestId id) override { transfers_.erase(id); }
@@ -32,23 +36,30 @@ class PushReceiver final : public http_client::PolledRequester {
     TimePoint progress_time;
   };
 
-  // These two run on the server's thread.
-  [[nodiscard]] std::optional<std::string> authorize_request(const http::HttpRequest& request);
+  // These two run on the server's thread, and the second with mutex_ locked.
   [[nodiscard]] http::UploadDecision start_upload(const http::HttpRequest& request);
+  [[nodiscard]] http::HttpResponse refuse_upload(unsigned status, std::string cause);
+  void write_headers(const std::stop_token& stop_token);
   // Returns the argument of handle_end once the transfer is over.
   [[nodiscard]] std::optional<std::string> advance_transfer(Transfer& transfer);
+  [[nodiscard]] std::string describe_failure(const std::string& cause);
   [[nodiscard]] std::optional<std::string> send_head(Transfer& transfer);
 
   PushUrl url_;
   std::map<http_client::RequestId, Transfer> transfers_;
   http_client::RequestId last_id_ = 0;
-  std::mutex mutex_;  // For the next four, and the content and state of each object.
+  HeaderDirectory directory_;  // For writer_.
+  std::mutex mutex_;           // For the other members, and the content and state of each object.
   UploadStore store_;
   bool has_events_ = false;
   std::string refusal_cause_;  // Of the last refused upload.
   TimePoint refusal_time_ = infinite_past;
   std::condition_variable event_condition_;
-  http::HttpServer server_;  // Last, because its uploads use the other members.
+  std::condition_variable_any write_condition_;
+  http::HttpServer server_;  // Its uploads use the earlier members.
+  // Of the headers that wait for writer_, so that a slow disk delays no other upload.
+  std::vector<std::shared_ptr<http::HttpResponder>> header_responders_;
+  std::jthread writer_;
 };
 
 }  // namespace fogrelay::cmaf_ingest

@@ -3,97 +3,182 @@
 #include <utility>
 
 #include "base/map_lookup.h"
-#include "drivers/posix/text_file.h"
 #include "media/cmaf/document.h"
+#include "media/cmaf_ingest/hls_parser.h"
 #include "media/cmaf_ingest/mpd_parser.h"
 #include "media/cmaf_ingest/source_error.h"
-#include "wire/coding/object_record.h"
 
 namespace fogrelay::cmaf_ingest {
 namespace {
 
-constexpr Duration segment_retention = 60s;
-constexpr Duration max_track_skew = 1s;  // Between the uploads of one segment number.
-constexpr std::size_t max_total_size = std::size_t{1} << 30;
+constexpr Duration retention = 60s;
+constexpr Duration expiry_check_interval = 1s;
+constexpr Duration min_retention = 5s;  // The reader requests each header that it uses more often.
+constexpr Duration sequence_storage_interval = 10s;
 constexpr std::size_t max_header_count = 256;
-constexpr std::string_view run_file_name = "run_id";
-constexpr std::string_view header_extension = ".header";  // The path, a newline and the content.
+// The serials of an earlier process: its headers before and after its last manifest.
+constexpr std::uint64_t earlier_header_serial = 0;
+constexpr std::uint64_t stored_manifest_serial = 1;
+constexpr std::uint64_t later_header_serial = 2;
 
-bool is_header(const UploadedObject& object) {
-  const std::string_view content = object.content;
-  if (content.size() < 8 || content.size() > cmaf::max_document_size) return false;
-  return object.path.ends_with(".m3u8")
-             ? content.find("#EXT-X-STREAM-INF") != std::string_view::npos
+std::size_t get_memory_size(const UploadedObject& object) {
+  return sizeof(UploadedObject) + (2 * object.path.size()) + object.content.size();
+}
+
+bool is_initialization_segment(std::string_view content) {
+  constexpr std::string_view webm_header_id = "\x1a\x45\xdf\xa3";
+  constexpr std::string_view webm_cluster_id = "\x1f\x43\xb6\x75";
+  if (content.size() < 8) return false;
+  return content.starts_with(webm_header_id)
+             ? content.find(webm_cluster_id) == std::string_view::npos
              : content.substr(4, 4) == "ftyp" && content.find("mdat") == std::string_view::npos;
+}
+
+UploadKind classify_upload(const UploadedObject& object) {
+  const bool is_manifest = object.is_playlist_or_mpd();
+  if (object.content.size() <= cmaf::max_document_size &&
+      (is_manifest ? object.content.find("#EXT-X-STREAM-INF") != std::string::npos
+                   : is_initialization_segment(object.content)))
+    return UploadKind::header;
+  return is_manifest ? UploadKind::manifest : UploadKind::segment;
+}
+
+// Throws SourceError.
+std::uint64_t parse_end_sequence(const UploadedObject& playlist) {
+  return parse_media_playlist(playlist.content).get_version().sequence;
 }
 
 }  // namespace
 
-bool is_manifest_path(std::string_view path) {
-  return path.ends_with(".mpd") || path.ends_with(".m3u8");
+bool UploadedObject::is_playlist_or_mpd() const {
+  return path.ends_with(".mpd") || path.ends_with(".m3u8") ||
+         content.substr(0, 16).find("#EXTM3U") != std::string::npos;
 }
 
-UploadStore::UploadStore(std::filesystem::path directory, std::string manifest_path)
-    : directory_{std::move(directory)}, manifest_path_{std::move(manifest_path)} {
-  std::filesystem::create_directories(directory_);
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator{directory_}) {
-    if (path.filename() != run_file_name && path.extension() != header_extension) continue;
-    const std::string text = posix::read_text_file(path, 2 * cmaf::max_document_size);
-    if (path.filename() == run_file_name) {
-      run_id_ = text;
-    } else if (const std::size_t end = text.find('\n'); end != std::string::npos) {
-      headers_[text.substr(0, end)] = std::make_shared<UploadedObject>(UploadedObject{
-          text.substr(0, end), infinite_past, text.substr(end + 1), UploadState::complete});
-    }
+UploadStore::UploadStore(TimePoint now, const StoredUploads& stored, std::string manifest_path,
+                         std::size_t max_size)
+    : manifest_path_{std::move(manifest_path)},
+      max_size_{max_size},
+      last_serial_{later_header_serial},
+      manifest_serial_{stored_manifest_serial},
+      run_id_{stored.run_id},
+      playlist_sequences_{stored.playlist_sequences},
+      sequence_time_{now} {
+  for (const auto& [path, header] : stored.headers) {
+    const std::uint64_t serial =
+        header.precedes_manifest ? earlier_header_serial : later_header_serial;
+    initialization_serial_ = header_serial_ = std::max(header_serial_, serial);
+    // Any of them may be in use, until the reader has shown which are.
+    objects_[path] = create_object(
+        {path, serial, UploadKind::header, now, *header.content, UploadState::complete, true});
   }
+}
+
+UploadStore::ObjectPointer UploadStore::create_object(UploadedObject object) {
+  *size_ += get_memory_size(object);
+  return {std::make_unique<UploadedObject>(std::move(object)).release(),
+          [size = size_](UploadedObject* pointer) {
+            *size -= get_memory_size(*std::unique_ptr<UploadedObject>{pointer});
+          }};
+}
+
+void UploadStore::remove_objects(const auto& is_removed) {
+  std::erase_if(objects_, [&](const auto& entry) {
+    if (!is_removed(*entry.second)) return false;
+    if (entry.second->kind == UploadKind::header) ++revision_;
+    return true;
+  });
 }
 
 UploadStore::ObjectPointer UploadStore::start_upload(TimePoint now, const std::string& path) {
-  while (!expiry_queue_.empty() && (now - expiry_queue_.front()->start_time > segment_retention ||
-                                    complete_size_ > max_total_size)) {
-    remove_oldest_object();
+  if (now >= expiry_check_time_) {
+    expiry_check_time_ = now + expiry_check_interval;
+    remove_objects([&](const UploadedObject& object) {
+      return object.kind != UploadKind::header && now - object.use_time > retention;
+    });
   }
-  auto object = std::make_shared<UploadedObject>(UploadedObject{path, now});
-  // The previous version of these stays readable until the new one is complete.
-  if (is_manifest_path(path) || headers_.contains(path)) return object;
-  if (const ObjectPointer previous = find_object(path);
-      previous && previous->state == UploadState::complete) {
-    remove_previous_run(previous->start_time);
-  }
-  object->previous_version = find_object(path);
-  objects_[path] = object;
-  expiry_queue_.push_back(object);
+  ObjectPointer object = create_object({.path = path, .serial = ++last_serial_, .use_time = now});
+  ObjectPointer previous = find_object(path);
+  while (previous && previous->state == UploadState::failed) previous = previous->previous_version;
+  object->previous_version = previous;
+  if (previous) object->kind = previous->kind;
+  if (object->kind == UploadKind::header) record_initialization(*object);
+  // The previous version of any other kind stays readable until the new one is complete.
+  if (object->kind == UploadKind::segment && !object->is_playlist_or_mpd()) objects_[path] = object;
   return object;
 }
 
-void UploadStore::finish_upload(const ObjectPointer& object) {
+bool UploadStore::append_bytes(TimePoint now, UploadedObject& object, std::string_view bytes) {
+  if (*size_ + bytes.size() > max_size_) {
+    remove_objects([&](const UploadedObject& other) {
+      return other.kind == UploadKind::segment && now - other.use_time > min_retention &&
+             (other.is_read || (other.state == UploadState::failed && !other.previous_version));
+    });
+    if (*size_ + bytes.size() > max_size_) return false;
+  }
+  check_conflict(object, bytes);
+  object.content += bytes;
+  object.use_time = now;
+  *size_ += bytes.size();
+  return true;
+}
+
+void UploadStore::finish_upload(TimePoint now, const ObjectPointer& object) {
   object->state = UploadState::complete;
-  if (std::ranges::count(expiry_queue_, object) > 0) complete_size_ += object->content.size();
-  if (is_header(*object)) return add_header(object);
-  if (!is_manifest_path(object->path) && !headers_.contains(object->path)) return;
-  remove_object(object->path);
+  object->previous_version.reset();
+  const UploadKind previous_kind = std::exchange(object->kind, classify_upload(*object));
+  if (object->kind == UploadKind::segment && previous_kind == UploadKind::segment) return;
+  const ObjectPointer current = find_object(object->path);
+  // The first connection of a repeated upload may complete after later versions.
+  if (current && current->serial > object->serial && current->state == UploadState::complete)
+    return;
+  if (object->kind != UploadKind::header && object->serial < run_serial_) return;
+  if (object->kind == UploadKind::manifest) {
+    try {
+      object->path.ends_with(".mpd") ? check_mpd_run(*object)
+                                     : check_playlist_run(now, *object, current.get());
+    } catch (const SourceError&) {  // NOLINT(bugprone-empty-catch): the reader reports it.
+    }
+    if (header_serial_ > manifest_serial_) ++revision_;
+    manifest_serial_ = std::max(manifest_serial_, object->serial);
+  }
+  if (object->kind == UploadKind::header || previous_kind == UploadKind::header) ++revision_;
+  if (object->kind == UploadKind::header && previous_kind != UploadKind::header)
+    record_initialization(*object);
+  if (current) object->is_requested |= current->is_requested;
   objects_[object->path] = object;
-  if (object->path == manifest_path_ && object->path.ends_with(".mpd")) check_run(object->content);
+  if (object->kind != UploadKind::header) return;
+  header_serial_ = std::max(header_serial_, object->serial);
+  sequence_time_ = infinite_past;
+  evict_header(now);
 }
 
 void UploadStore::remove_object(const std::string& path) {
+  const ObjectPointer object = find_object(path);
+  if (!object || (object->kind == UploadKind::segment && object->state != UploadState::failed &&
+                  !object->is_read))
+    return;
+  if (object->kind == UploadKind::header) ++revision_;
   objects_.erase(path);
-  std::error_code ignored_error;  // A remaining file only repeats what was uploaded.
-  if (headers_.erase(path) > 0) std::filesystem::remove(get_file_path(path), ignored_error);
+}
+
+UploadStore::ObjectPointer UploadStore::request_object(TimePoint now, const std::string& path) {
+  ObjectPointer object = find_object(path);
+  if (object && object->state == UploadState::complete) object->use_time = now;
+  if (object) object->is_requested = true;
+  return object;
 }
 
 UploadStore::ObjectPointer UploadStore::find_object(const std::string& path) const {
-  for (const auto* objects : {&headers_, &objects_}) {
-    if (const ObjectPointer* object = find_value(*objects, path)) return *object;
-  }
-  return nullptr;
+  const ObjectPointer* object = find_value(objects_, path);
+  return object != nullptr ? *object : nullptr;
 }
 
 UploadStore::ObjectPointer UploadStore::find_continuation(const UploadedObject& object) const {
   // An open upload without bytes does not show that it equals an earlier one.
   const bool accepts_earlier = object.state == UploadState::failed || !object.content.empty();
-  for (ObjectPointer version = find_object(object.path); version;
-       version = version->previous_version.lock()) {
+  for (ObjectPointer version = find_object(object.path); version && version->serial >= run_serial_;
+       version = version->previous_version) {
     if (version.get() == &object && !accepts_earlier) break;
     if (version->state != UploadState::failed && version->content.starts_with(object.content) &&
         (version->state == UploadState::complete ||
@@ -111,58 +196,100 @@ bool UploadStore::has_conflicting_successor(const UploadedObject& object) const 
          !object.content.starts_with(latest->content);
 }
 
-// A restarted packager uploads its headers, and then reuses names. A reader must not get the
-// previous run's segment for one that the packager has yet to upload. After a reconnection, a
-// packager also repeats a header and a segment, so the other tracks' current segments stay.
-void UploadStore::remove_previous_run(TimePoint recurring_start_time) {
-  std::erase_if(objects_, [&](const auto& entry) {
-    const UploadedObject& object = *entry.second;
-    const bool is_current =
-        object.state == UploadState::open ||
-        (!object.is_read && object.start_time <= recurring_start_time + max_track_skew);
-    return object.start_time < header_time_ && !is_manifest_path(object.path) && !is_current;
+StoredUploads UploadStore::list_stored_uploads() const {
+  StoredUploads stored{.run_id = run_id_, .playlist_sequences = playlist_sequences_};
+  for (const auto& [path, object] : objects_) {
+    if (object->kind == UploadKind::header)
+      stored.headers[path] = {{object, &object->content}, object->serial < manifest_serial_};
+  }
+  return stored;
+}
+
+// A group ends with a manifest, or when one of its paths recurs.
+void UploadStore::record_initialization(const UploadedObject& object) {
+  if (object.is_playlist_or_mpd()) return;
+  const UploadedObject* previous = object.previous_version.get();
+  if (initialization_serial_ < manifest_serial_ ||
+      (previous != nullptr && previous->serial >= initialization_serial_))
+    initialization_serial_ = std::max(initialization_serial_, object.serial);
+}
+
+// A name that the reader has used gets other bytes only from a restarted packager.
+void UploadStore::check_conflict(UploadedObject& object, std::string_view bytes) {
+  const ObjectPointer previous = object.previous_version;
+  if (!previous || previous->is_playlist_or_mpd()) return;
+  const std::string_view earlier_bytes = std::string_view{previous->content}.substr(
+      std::min(previous->content.size(), object.content.size()), bytes.size());
+  if (bytes.starts_with(earlier_bytes)) return;
+  object.previous_version.reset();
+  if (previous->kind == UploadKind::header && find_object(object.path) == previous)
+    remove_object(object.path);
+  if ((previous->is_requested || previous->kind == UploadKind::header) &&
+      previous->serial >= run_serial_ && previous->serial < initialization_serial_)
+    start_run(initialization_serial_);
+}
+
+void UploadStore::check_mpd_run(const UploadedObject& mpd) {
+  if (mpd.path != manifest_path_) return;
+  const Mpd parsed = parse_mpd(mpd.content);
+  const std::string run_id = std::to_string(parsed.availability_start_time / 1ms);
+  if (!parsed.is_dynamic || run_id == run_id_) return;
+  ++revision_;
+  if (std::exchange(run_id_, run_id).empty()) return;
+  // The run begins with its initialization segments, unless its packager sends the MPD first.
+  if (initialization_serial_ < manifest_serial_) initialization_serial_ = mpd.serial;
+  start_run(initialization_serial_);
+  remove_objects([&](const UploadedObject& object) { return object.serial < manifest_serial_; });
+}
+
+// HLS has no run id, but the media sequence number of one run never decreases.
+void UploadStore::check_playlist_run(TimePoint now, const UploadedObject& playlist,
+                                     const UploadedObject* previous) {
+  const std::uint64_t* stored_sequence = find_value(playlist_sequences_, playlist.path);
+  if (previous == nullptr || previous == &playlist) {
+    // The packager has restarted while the origin was down, and its new headers are lost.
+    if (stored_sequence != nullptr && parse_end_sequence(playlist) < *stored_sequence) {
+      playlist_sequences_.clear();
+      remove_objects(
+          [](const UploadedObject& object) { return object.serial == earlier_header_serial; });
+    }
+  } else if (previous->serial < initialization_serial_ &&
+             parse_end_sequence(playlist) < parse_end_sequence(*previous)) {
+    start_run(initialization_serial_);
+  }
+  if (previous != nullptr && now > sequence_time_ + sequence_storage_interval) {
+    sequence_time_ = now;
+    playlist_sequences_.clear();
+  }
+  if (!playlist_sequences_.contains(playlist.path)) {
+    playlist_sequences_[playlist.path] = parse_end_sequence(playlist);
+    ++revision_;
+  }
+}
+
+// A reader must not get the previous run's object for one that the packager has yet to upload. An
+// MPD stays, because a packager may have sent it only once, before its headers.
+void UploadStore::start_run(std::uint64_t first_serial) {
+  run_serial_ = first_serial;
+  remove_objects([&](const UploadedObject& object) {
+    return object.serial < run_serial_ && object.kind != UploadKind::header &&
+           object.path != manifest_path_;
   });
 }
 
-std::filesystem::path UploadStore::get_file_path(const std::string& path) const {
-  return directory_ / fmt::format("{:016x}{}", derive_object_id(path), header_extension);
-}
-
-void UploadStore::add_header(const ObjectPointer& object) {
-  header_time_ = object->start_time;
-  objects_.erase(object->path);
-  const ObjectPointer previous = std::exchange(headers_[object->path], object);
-  if (headers_.size() > max_header_count) {
-    const auto get_time = [](const auto& entry) { return entry.second->start_time; };
-    remove_object(std::string{std::ranges::min_element(headers_, {}, get_time)->first});
+// Evicts the header that was used longest ago, but none that the reader still requests.
+void UploadStore::evict_header(TimePoint now) {
+  std::size_t header_count = 0;
+  const UploadedObject* oldest = nullptr;
+  for (const auto& [path, object] : objects_) {
+    if (object->kind != UploadKind::header) continue;
+    ++header_count;
+    if (path != manifest_path_ && (!object->is_requested || now - object->use_time > retention) &&
+        (oldest == nullptr || object->use_time < oldest->use_time))
+      oldest = object.get();
   }
-  if (previous && previous->content == object->content) return;
-  posix::write_text_file(get_file_path(object->path), object->path + '\n' + object->content,
-                         posix::FileAccess::owner_only);
-}
-
-// The stored headers are outdated if the packager has restarted while the origin was down.
-void UploadStore::check_run(const std::string& mpd) {
-  std::string run_id;
-  try {
-    run_id = std::to_string(parse_mpd(mpd).availability_start_time / 1ms);
-  } catch (const SourceError&) {
-    return;  // The MPD's reader reports it.
-  }
-  if (run_id == run_id_ || run_id == "0") return;
-  for (const auto& [path, header] : std::map{headers_}) {
-    if (header->start_time == infinite_past && !run_id_.empty()) remove_object(path);
-  }
-  run_id_ = run_id;
-  posix::write_text_file(directory_ / run_file_name, run_id, posix::FileAccess::owner_only);
-}
-
-void UploadStore::remove_oldest_object() {
-  const ObjectPointer object = expiry_queue_.front();
-  expiry_queue_.pop_front();
-  if (object->state == UploadState::complete) complete_size_ -= object->content.size();
-  if (const ObjectPointer* entry = find_value(objects_, object->path); entry && *entry == object)
-    objects_.erase(object->path);
+  if (header_count > max_header_count && oldest != nullptr)
+    remove_object(std::string{oldest->path});
 }
 
 }  // namespace fogrelay::cmaf_ingest

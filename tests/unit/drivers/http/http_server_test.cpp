@@ -39,6 +39,12 @@ class HttpServerTest : public testing::Test {
       responders.push_back(responder);
       held_count.release();
     });
+    server.add_async_route("GET", "/abort", [](const auto&, const auto& responder) {
+      responder->start_stream({.is_chunked = true}, {.max_size = 1000})->abort_response();
+    });
+    server.set_interceptor([](const HttpRequest& request, const auto& /*responder*/) {
+      return request.path == "/intercept" ? throw std::runtime_error("interceptor failed") : false;
+    });
     server.start();
   }
   void TearDown() override { server.stop(); }
@@ -157,6 +163,17 @@ TEST_F(HttpServerTest, AnswersEachErrorWithItsStatus) {
   EXPECT_THAT(get_response("POST /echo", "Content-Length: 5001\r\n\r\n"),
               StartsWith("HTTP/1.1 413"));
   EXPECT_THAT(get_response("GET /throw"), EndsWith("handler failed\n"));
+}
+
+TEST_F(HttpServerTest, ExceptionOfTheInterceptorFailsOnlyItsRequest) {
+  EXPECT_THAT(get_response("GET /intercept"), StartsWith("HTTP/1.1 500"));
+}
+
+TEST_F(HttpServerTest, AbortedResponseResetsAConnectionWithoutTheChunkedCoding) {
+  const posix::FileDescriptor client = send_request("GET /abort HTTP/1.0\r\n\r\n");
+  errno = 0;
+  read_until_closed(client);
+  EXPECT_EQ(errno, ECONNRESET);
 }
 
 TEST_F(HttpServerTest, LimitsChunkSizeLinesAndTrailers) {

@@ -27,6 +27,8 @@ export class ObjectExchange {
   #body;
   /** @type {Bytes[]} */
   #sentBlocks = [];
+  /** What a CDN's response must have, to continue this one. `offset` is that of the body's first byte in it. */
+  #continuation = { status: 200, contentRange: /** @type {string | null} */ (null), offset: 0 };
 
   /**
    * @param {Request} request
@@ -50,7 +52,11 @@ export class ObjectExchange {
 
   /** @param {ResponseMessage} message */
   handleMessage(message) {
-    if (message.type === "responseHead") return this.#sendHead(message, this.#request.url);
+    if (message.type === "responseHead") {
+      // The module streams only responses that last to the object's end.
+      this.#continuation.offset = Number(/\d+/.exec(new Headers(message.headers).get("Content-Range") ?? "0"));
+      return this.#sendHead(message, this.#request.url);
+    }
     if (message.type === "responseEnd") return this.#endExchange();
     if (message.type === "responseMissing") return void this.continueFromCdn();
     this.#counters.storeBytes += message.bytes.length;
@@ -87,23 +93,34 @@ export class ObjectExchange {
       return operation.finally(() => clearTimeout(timer));
     };
     try {
-      const { url, headers, credentials, cache } = this.#request;
+      const { url, credentials, cache } = this.#request;
+      const headers = new Headers(this.#request.headers);
+      // For a range of a growing object, a CDN may send only the bytes that exist (RFC 8673, 2.1).
+      if (this.#body && this.#continuation.status !== 206) headers.delete("Range");
       const { pathname, search } = new URL(url);
       const options = { headers, credentials, cache, signal: controller.signal };
       const response = await limitDuration(fetch(origin + pathname + search, options));
-      if (this.#body ? !response.ok : response.status >= 500 && hasBackup) {
+      const head = { status: response.status, contentRange: response.headers.get("Content-Range"), offset: 0 };
+      const { status, contentRange } = this.#continuation;
+      if (this.#body ? head.status !== status || head.contentRange !== contentRange : head.status >= 500 && hasBackup) {
         throw new Error(`HTTP status ${response.status}`);
       }
-      if (!this.#body) this.#sendHead(response, response.redirected ? response.url : url);
+      if (!this.#body) {
+        this.#continuation = head;
+        this.#sendHead(response, response.redirected ? response.url : url);
+      }
+      let skippedSize = this.#continuation.offset;
       const reader = response.body?.getReader();
       let prefix = joinBytes(this.#sentBlocks);
       while (reader) {
-        const { done, value } = await limitDuration(reader.read());
+        const { done, value: block } = await limitDuration(reader.read());
         if (done) break;
+        const value = block.subarray(skippedSize);
+        skippedSize -= block.length - value.length;
         const knownBytes = prefix.subarray(0, value.length);
         if (knownBytes.some((byte, index) => byte !== value[index])) throw new Error("it has another version");
         prefix = prefix.subarray(knownBytes.length);
-        this.#counters.cdnBytes += value.length;
+        this.#counters.cdnBytes += block.length;
         this.#sendBytes(value.subarray(knownBytes.length));
       }
       if (prefix.length > 0) throw new Error("it has a shorter version");
