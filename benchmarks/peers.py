@@ -59,8 +59,11 @@ def start_nginx(
     directory: Path, template: str, topology: Topology = LOOPBACK, **parameters: object
 ) -> Iterator[Peer]:
     """Runs nginx as a single process on the last core, which is where the roles run too."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    # While this socket is bound, the kernel gives its port to no other one, but nginx can bind it.
+    port_holder = socket.socket()
+    port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port_holder.bind(("127.0.0.1", 0))
+    port = port_holder.getsockname()[1]
     module = "load_module /usr/lib/nginx/modules/ngx_rtmp_module.so;" * (template == RTMP_CONFIG)
     (directory / "nginx.conf").write_text(
         f"{module} daemon off; master_process off; pid nginx.pid; error_log nginx.log;\n"
@@ -77,6 +80,7 @@ def start_nginx(
     finally:
         process.terminate()
         process.wait()
+        port_holder.close()
 
 
 def wait_until_listening(peer: Peer, log_path: Path) -> None:

@@ -12,10 +12,6 @@ namespace {
 
 constexpr Duration start_timeout = 30s;
 
-Address find_free_address() {
-  return posix::EventLoop{{.tcp_mode = posix::TcpMode::listen}}.get_local_address();
-}
-
 double to_mbps(Bitrate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
 
 StreamShape create_stream_shape(const Options& options) {
@@ -35,15 +31,11 @@ TestCluster::TestCluster(const Options& options)
   cluster_secret_ = launcher::read_key_file(directory_ / launcher::cluster_secret_file_name);
   token_policy_ = launcher::read_viewer_token_policy(directory_);
   ClusterInfo info = launcher::derive_public_keys(directory_);
-  const auto reserve_port = [&](const Address& address) {
-    return port_reservations_.emplace(address, address).first->first;
-  };
   for (std::uint32_t id = 0; id < options.server_pair_count; ++id) {
-    info.sites.push_back(
-        {.id = id,
-         .edge = reserve_port(options.get_server_address(find_free_address().port)),
-         .scheduler = reserve_port(find_free_address()),
-         .parent_id = id == 0 ? std::nullopt : std::optional{0U}});
+    info.sites.push_back({.id = id,
+                          .edge = options.get_server_address(ports_.get_port(2 * id)),
+                          .scheduler = Address::from_ipv4(0x7f000001, ports_.get_port(2 * id + 1)),
+                          .parent_id = id == 0 ? std::nullopt : std::optional{0U}});
   }
   for (const auto& [key, value] : options.settings) apply_setting(info.settings, key, value);
   posix::write_text_file(directory_ / "cluster.toml", config::format_cluster_info(info),
@@ -68,7 +60,6 @@ TestCluster::~TestCluster() {
 }
 
 pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count, std::uint32_t site_id) {
-  port_reservations_.erase(info_->sites.at(site_id).edge);
   return start_process(
       {"fogrelay", "edge", "--config"},
       fmt::format(
@@ -79,7 +70,6 @@ pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count, std:
 }
 
 pid_t TestCluster::start_scheduler(std::uint32_t site_id) {
-  port_reservations_.erase(info_->sites.at(site_id).scheduler);
   return start_process({"fogrelay", "scheduler", "--config"},
                        format_server_config("scheduler", site_id));
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "apps/launcher/service_supervisor.h"
-#include "drivers/posix/udp_socket.h"
+#include "drivers/posix/port_reservation.h"
 #include "drivers/tokens/viewer_token.h"
 #include "load/options.h"
 #include "load/test_origin.h"
@@ -38,8 +38,7 @@ class TestCluster {
 
   const Options& options_;
   std::filesystem::path directory_;
-  // They keep the servers' ports from other sockets until each server starts.
-  std::map<Address, posix::UdpSocket> port_reservations_;
+  posix::PortReservation ports_{2 * static_cast<std::uint32_t>(options_.server_pair_count)};
   Key256 cluster_secret_{};
   tokens::ViewerTokenPolicy token_policy_;
   std::shared_ptr<const ClusterInfo> info_;

@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import random
 import signal
 import socket
 import subprocess
@@ -16,9 +17,12 @@ from object_server import ObjectServer
 
 
 def find_free_udp_port() -> int:
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    """Below the ephemeral range, so that no client socket takes it before the packager binds it."""
+    for port in random.sample(range(30_000, 32_768), 100):
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind(("127.0.0.1", port))
+            return port
+    sys.exit("100 random UDP ports from 30000 to 32767 are all in use")
 
 
 def publish_pages(server: ObjectServer, cluster: dict[str, str], package_directory: Path) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from marionette import MarionetteConnection
 from namespaces import SERVER_IPV4, SERVER_IPV6
+from operator_commands import find_free_port
 from processes import BUILD_DIRECTORY, wait_for_value, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -90,7 +91,7 @@ class Chromium(PlayerPageProbe, webdriver.Chrome):
         for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
         environment = os.environ | {"LD_PRELOAD": self.preloaded_library}
-        service = Service(shutil.which("chromedriver"), env=environment)
+        service = Service(shutil.which("chromedriver"), port=find_free_port(), env=environment)
         super().__init__(options=options, service=service)
 
     def set_viewport_size(self, width, height):

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "drivers/posix/file_descriptor.h"
+#include "drivers/posix/port_reservation.h"
 #include "wire/cluster.h"
 
 namespace fogrelay::launcher {
@@ -55,7 +55,7 @@ struct ClusterLayout {
   std::vector<Server> schedulers;
   std::vector<EtcdMember> etcd_members;
   Address web_player_address;
-  std::vector<posix::FileDescriptor> port_reservations;  // Keep other launchers off these ports.
+  std::optional<posix::PortReservation> port_reservation;  // Unset with a base port.
 };
 
 // Throws std::runtime_error, naming the port, if a port from options.base_port is in use.

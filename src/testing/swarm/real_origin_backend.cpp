@@ -1,15 +1,12 @@
 #include "testing/swarm/real_origin_backend.h"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "drivers/etcd/etcd_election.h"
 #include "drivers/posix/clock.h"
-#include "drivers/posix/file_descriptor.h"
-#include "drivers/posix/socket_address.h"
 #include "drivers/storage/file_storage.h"
 #include "testing/fakes/simulated_election.h"
 
@@ -90,18 +87,6 @@ class RealOriginBackend final : public harness::OriginBackend, private Election 
   bool is_etcd_reachable_ = true;
 };
 
-std::vector<Address> find_free_tcp_addresses(std::size_t count) {
-  std::vector<posix::FileDescriptor> sockets;
-  std::vector<Address> addresses;
-  while (addresses.size() < count) {
-    sockets.emplace_back(
-        posix::check_system_call(socket(AF_INET, SOCK_STREAM, 0), "cannot create a TCP socket"));
-    addresses.push_back(
-        posix::bind_socket(sockets.back().get_value(), Address::from_ipv4(0x7f000001, 0)));
-  }
-  return addresses;
-}
-
 void wait_for_etcd(posix::ProcessGroup& processes, const std::vector<Address>& endpoints) {
   const TimePoint deadline = posix::get_monotonic_time() + etcd_start_timeout;
   const std::unique_ptr<Election> election =
@@ -128,8 +113,11 @@ std::unique_ptr<harness::OriginBackend> create_real_origin_backend(
                                              std::move(notify_completion));
 }
 
-std::vector<Address> start_etcd(posix::ProcessGroup& processes, const fs::path& directory) {
-  std::vector<Address> addresses = find_free_tcp_addresses(2 * etcd_member_count);
+EtcdCluster start_etcd(posix::ProcessGroup& processes, const fs::path& directory) {
+  posix::PortReservation ports{2 * etcd_member_count};
+  std::vector<Address> addresses;
+  for (std::uint32_t index = 0; index < 2 * etcd_member_count; ++index)
+    addresses.push_back(Address::from_ipv4(0x7f000001, ports.get_port(index)));
   const auto get_url = [&](std::size_t index) {
     return "http://" + format_address(addresses[index]);
   };
@@ -150,7 +138,7 @@ std::vector<Address> start_etcd(posix::ProcessGroup& processes, const fs::path& 
   }
   addresses.resize(etcd_member_count);
   wait_for_etcd(processes, addresses);
-  return addresses;
+  return {std::move(addresses), std::move(ports)};
 }
 
 }  // namespace fogrelay::swarm

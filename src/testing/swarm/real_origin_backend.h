@@ -1,6 +1,7 @@
 // An origin's log in real files, and its election in a real etcd.
 #pragma once
 
+#include "drivers/posix/port_reservation.h"
 #include "drivers/posix/process_group.h"
 #include "testing/harness/host/origin_harness.h"
 
@@ -11,9 +12,14 @@ namespace fogrelay::swarm {
     std::filesystem::path directory, std::vector<Address> etcd_endpoints,
     std::function<void()> notify_completion);
 
-// Starts three etcd members on loopback, and returns their client addresses once they answer.
-// Throws std::runtime_error if they do not.
-[[nodiscard]] std::vector<Address> start_etcd(posix::ProcessGroup& processes,
-                                              const std::filesystem::path& directory);
+struct EtcdCluster {
+  std::vector<Address> client_addresses;
+  posix::PortReservation ports;
+};
+
+// Starts three etcd members on loopback, and returns once they answer. Throws std::runtime_error if
+// they do not.
+[[nodiscard]] EtcdCluster start_etcd(posix::ProcessGroup& processes,
+                                     const std::filesystem::path& directory);
 
 }  // namespace fogrelay::swarm

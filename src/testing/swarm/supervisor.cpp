@@ -92,9 +92,11 @@ void run_on_sockets(
   const SignalGuard signals;
   const TemporaryDirectory directory;
   HostState host(plan, deployment, directory.get_path());
+  std::optional<EtcdCluster> etcd_cluster;
   posix::ProcessGroup etcd_processes;
   if (plan.get_scenario().origin_count > 1 && deployment.options.host_index == 0) {
-    host.etcd_endpoints = start_etcd(etcd_processes, directory.get_path());
+    etcd_cluster = start_etcd(etcd_processes, directory.get_path());
+    host.etcd_endpoints = etcd_cluster->client_addresses;
   }
   const std::vector<harness::ShardIndex> shards =
       deployment.get_host_shards(deployment.options.host_index);

@@ -5,15 +5,15 @@
 
 #include <deque>
 
+#include "drivers/posix/port_reservation.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::posix {
 namespace {
 
 TEST(TcpEvictionTest, NewClientDisplacesOnlyOneThatHasOpenedNoChannel) {
-  // No other test binds TCP ports on this loopback address.
-  const UdpSocket port_holder{Address::from_ipv4(0x7f002401, 0)};
-  Address server_address = port_holder.get_local_address();
+  const PortReservation reservation{1};
+  Address server_address = Address::from_ipv4(0x7f002401, reservation.get_port(0));
   server_address.transport = Transport::tcp;
   TcpTransport server{2};
   server.start_listening(server_address);
@@ -51,8 +51,8 @@ TEST(TcpEvictionTest, NewClientDisplacesOnlyOneThatHasOpenedNoChannel) {
 
 // Connects clients from one IP address until the server refuses one. Returns the accepted count.
 std::size_t count_accepted_clients(PacketType reply_type) {
-  const UdpSocket port_holder{Address::from_ipv4(0x7f002402, 0)};
-  Address server_address = port_holder.get_local_address();
+  const PortReservation reservation{1};
+  Address server_address = Address::from_ipv4(0x7f002402, reservation.get_port(0));
   server_address.transport = Transport::tcp;
   TcpTransport server{64};
   server.start_listening(server_address);
