@@ -75,11 +75,19 @@ UnpublishedInput TrackInput::continue_chain(TimePoint now, const std::vector<Cha
 void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {
   listener_.handle_continuation(input.is_contiguous);
   if (objects_) return objects_->replay_input(now);
-  for (const TimedInput& run : input.late_runs) listener_.handle_late_input(run.data.get_view());
+  std::size_t late_size = 0;
+  for (const TimedInput& run : input.late_runs) {
+    listener_.handle_late_input(run.data.get_view());
+    late_size += run.data.bytes.size();
+  }
+  discarded_size_ += late_size;
+  if (late_size > 0) log_discard(fmt::format("a new term is too late to send {} bytes", late_size));
   if (!input.is_contiguous) shaper_.clear_backlog();
   delay_line_ = {now, input.delay};
   for (TimedInput& run : input.runs) delay_line_.add_input(std::move(run));
+  const bool was_discarding = shaper_.is_discarding();
   shaper_.replay_input(now, delay_line_.take_due_input(now));
+  if (shaper_.is_discarding() && !was_discarding) log_discard("a new term has too long a backlog");
 }
 
 void TrackInput::end_term() {
@@ -99,12 +107,16 @@ void TrackInput::shape_input(TimePoint now, const InputData& input) {
   monitor_.set_segment_duration(shaper_.get_segment_duration());
   if (shaper_.is_recovering()) monitor_.restart_comparison();
   if (shaper_.is_discarding() && !was_discarding) {
-    write_track_log(
-        config_, track_, OriginLogLevel::warning,
-        fmt::format("a stall held back more than {} s of the stream, so the origin "
-                    "discards the input up to a keyframe from the live stream, and stores it",
-                    to_seconds(get_backlog_budget(config_.cluster->settings))));
+    log_discard(fmt::format("a stall held back more than {} s of the stream",
+                            to_seconds(get_backlog_budget(config_.cluster->settings))));
   }
+}
+
+void TrackInput::log_discard(std::string_view cause) const {
+  write_track_log(config_, track_, OriginLogLevel::warning,
+                  fmt::format("{}, so the origin discards the input up to a keyframe from the live "
+                              "stream, and stores it",
+                              cause));
 }
 
 void TrackInput::discard_input(TimePoint now, const InputData& input) {

@@ -60,6 +60,7 @@ class TrackInput {
 
  private:
   void shape_input(TimePoint now, const InputData& input);
+  void log_discard(std::string_view cause) const;
 
   const OriginConfig& config_;
   TrackConfig track_;

@@ -202,9 +202,9 @@ void TrackPublisher::store_draft(const ChunkDraft& draft) {
     services_.observer->handle_sealed_chunk(
         now_, {chunk.header, chunk.sealed_chunk, draft.payload, draft.input_offset});
   }
-  // The commit may take the whole backlog budget, unless the chunk has already waited.
+  // The end of a term loses its uncommitted input. See journal/disk-stalls.md for these limits.
   const TimePoint end_time = std::min(now_, draft.first_byte_time + draft.duration);
-  term_->queue.push_back({draft.sequence, std::min(now_ + get_backlog_budget(settings_),
+  term_->queue.push_back({draft.sequence, std::min(now_ + get_max_backlog(settings_),
                                                    end_time + settings_.playout_deadline * 3 / 4)});
   services_.server.push_chunks(now_, Audience::origins, {&chunk});
   services_.log.add_chunk(now_, std::move(chunk));

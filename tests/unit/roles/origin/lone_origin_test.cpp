@@ -125,6 +125,47 @@ TEST(LoneOriginTest, LosesNoInputOnSlowDisk) {
   EXPECT_LT(cluster.get_host(0).get_metric("origin_publication_delay_seconds"), 0.065);
 }
 
+// Delays one write by 0.75 to 1.25 times `latency`.
+void stall_one_write(TestCluster& cluster, Duration latency) {
+  fakes::VirtualDisk& disk = cluster.get_host(0).disk;
+  disk.set_sync_latency(latency);
+  cluster.run_for(200ms);
+  disk.set_sync_latency(1ms);
+  cluster.run_for(latency + 3s);
+}
+
+TEST(LoneOriginTest, DiskStallOfASecondDelaysChunksAndLosesNone) {
+  Duration longest_delay{};
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    TestCluster cluster{{.seed = seed}};
+    cluster.run_for(3s);
+    const std::uint32_t epoch = get_newest_epoch(cluster);
+    stall_one_write(cluster, 990ms);
+    EXPECT_EQ(get_newest_epoch(cluster), epoch) << seed;
+    EXPECT_LE(cluster.get_longest_gap(), 120ms) << seed;
+    cluster.expect_unbroken_chain();
+    cluster.expect_complete_edge(0, {});
+    for (const RecordedChunk* chunk : cluster.get_published_chunks())
+      longest_delay = std::max(longest_delay, chunk->publication_time.value() - chunk->input_time);
+  }
+  EXPECT_GT(longest_delay, 1150ms);
+}
+
+TEST(LoneOriginTest, LogsAndCountsTheInputThatALongDiskStallLoses) {
+  TestCluster cluster{{}};
+  cluster.run_for(3s);
+  stall_one_write(cluster, 3s);
+  std::uint64_t omitted_size = 0;
+  const auto chunks = cluster.get_published_chunks();
+  for (std::size_t index = 1; index < chunks.size(); ++index) {
+    const RecordedChunk& previous = *chunks[index - 1];
+    omitted_size += chunks[index]->input_offset - previous.input_offset - previous.payload.size();
+  }
+  EXPECT_GT(omitted_size, 1'000'000U);
+  EXPECT_EQ(cluster.get_host(0).get_metric("origin_discarded_input_bytes_total"), omitted_size);
+  EXPECT_TRUE(cluster.get_host(0).has_logged(std::to_string(omitted_size) + " bytes"));
+}
+
 TEST(LoneOriginTest, PacesBacklogOfShortPause) {
   TestCluster cluster{{.settings = {.shape_input = true}}};
   cluster.run_for(3s);
