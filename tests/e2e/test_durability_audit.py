@@ -15,3 +15,17 @@ def test_final_audit_reads_cpu_limited_origins(tmp_path, seed):
     _, report = run_bench(tmp_path, scenario, "--mode", "sim", "--seed", seed)
     assert report["harness"]["durability_audits"] == 1
     assert report["violations"]["durability"] == 0
+
+
+@pytest.mark.parametrize(("disk", "is_valid"), [("kept", True), ("empty", False)])
+def test_run_is_invalid_if_only_one_verified_log_remains(tmp_path, disk, is_valid):
+    """The first origin stays down, so it may be the only holder of the second one's lost chunks."""
+    events = [
+        'at_s = 3\nkind = "kill"\nrole = "origin"\nduration_s = 0\n',
+        f'at_s = 6\nkind = "kill"\nrole = "origin"\nduration_s = 1\ndisk = "{disk}"\n',
+    ]
+    scenario = write_scenario(tmp_path, "[[events]]\n".join(events), duration_s=14, origin_count=3)
+    _, report = run_bench(tmp_path, scenario, "--mode", "sim")
+    assert report["valid"] == is_valid
+    assert is_valid or "no durability audit followed" in report["invalid_reason"]
+    assert report["violations"]["durability"] == 0

@@ -12,7 +12,7 @@ import planted_faults
 import promise_rules
 import pytest
 import withdrawal_rules
-from boundary_record import Chunk, Fault, Record, Release, Renewals, Session, Source
+from boundary_record import Chunk, Fault, Incident, Record, Release, Renewals, Session, Source
 from browser_player import make_packet
 from simulator_trace import sort_replies
 from wire_decoder import ACCEPTED_STATE, SUBSCRIPTION_STATUS, SUBSCRIPTION_UPDATE, WireDecoder
@@ -101,6 +101,24 @@ def test_a_loss_of_supply_during_the_absence_excuses_a_stall_in_a_shortage(recor
     planted_faults.displace_returning_player(record)
     record.faults.append(Fault("fog-0", 10, 40))
     assert not any(admission_rules.check_resumptions(record))
+
+
+@pytest.mark.parametrize(
+    ("reporter", "absence_s", "report_delay_s", "is_breach"),
+    [
+        ("player-0", 22, 0.06, False),
+        ("player-0", 22, 0.6, True),
+        ("player-0", 14, 0.06, True),
+        ("edge-0", 22, 0.06, True),
+    ],
+)
+def test_a_player_may_report_its_expiry_until_it_plays_again(
+    record, reporter, absence_s, report_delay_s, is_breach
+):
+    return_time, session = planted_faults.freeze_player(record, absence_s), record.sessions[0]
+    session.direct_grants = [(return_time + 0.001, "edge-0", 0)]
+    record.evictions = [Incident(return_time + report_delay_s, reporter, session.node)]
+    assert any(admission_rules.check_evictions(record)) == is_breach
 
 
 @pytest.mark.parametrize(("notice_time", "is_breach"), [(0.5, True), (17, False), (19.2, True)])

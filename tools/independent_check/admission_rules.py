@@ -65,10 +65,30 @@ def find_session(record: Record, player: str, time: float) -> Session | None:
     return next((s for s in sessions if s.join_time <= time < s.leave_time), None)
 
 
+def is_readmission_unseen(record: Record, session: Session, time: float) -> bool:
+    """True if the session has expired, and the player has since played nothing from after its
+    absence. The wire does not show when a player reads its new grant."""
+    return any(
+        time > absence.start + record.grace_period
+        and not any(
+            release.is_played
+            and release.time < time
+            and release.sequence in record.chunks
+            and record.chunks[release.sequence].t0 > absence.end
+            for release in session.releases
+        )
+        for absence in find_absences(record, session.node)
+        if absence.end - absence.start > record.grace_period
+        and session.admission_time < absence.end
+    )
+
+
 def check_evictions(record: Record) -> Verdicts:
     yield from (None for session in record.sessions if session.admission_time < math.inf)
     for time, node, player in record.evictions:
         session = find_session(record, player, time)
+        if session and node == player and is_readmission_unseen(record, session, time):
+            continue  # The player's own notice of the expiry.
         # Other edges' instructions to wait may be under way at the readmission.
         if session and not any(
             is_expired(record, session, time - lag) for lag in (0, session.path_rtt)
