@@ -6,8 +6,8 @@ Status: open. Area: Tests.
 
 **Cause.** Limits, workloads and rules had been changed after failures, or to tolerate a busy machine.
 
-**Fix.** The original limits are checked again. A real-time test that misses one runs its other assertions, and is then
-reported as an expected failure (`tests/e2e/strict_limits.py`). Such a miss therefore does not fail CI.
+**Fix.** The original limits are checked again. At first, any miss of a real-time test was an expected failure, as in the table. A later
+review found that this hid the product's own misses, so a miss now [needs a measured delay of the host](../strict-limits.md).
 
 | Check | State |
 |---|---|

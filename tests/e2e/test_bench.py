@@ -5,7 +5,6 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -14,6 +13,7 @@ from pathlib import Path
 import pytest
 from host_stalls import measure_excused_duration_s
 from namespaces import Namespace, can_create_namespaces
+from operator_commands import find_free_port
 from processes import (
     FOGRELAY,
     REPOSITORY,
@@ -29,8 +29,7 @@ RANDOM_TOOL = REPOSITORY / "tools" / "random_scenarios.py"
 IN_BOTH_MODES = pytest.mark.parametrize(
     "mode", ["sim", pytest.param("sockets", marks=pytest.mark.real_time)]
 )
-# How late the harness runs depends on the machine's speed. `make bench` checks that limit.
-LATENESS_PATTERN = r"the harness ran [\d.]+ ms late at p99; the limit is [\d.]+ ms"
+LATENESS_PATTERN = r"the harness ran ([\d.]+) ms late at p99; the limit is ([\d.]+) ms"
 SMALL_SCENARIO = """
 name = "small"
 duration_s = {duration_s}
@@ -71,8 +70,11 @@ def run_bench(directory, scenario, *options):
 
 
 def assert_valid_except_for_lateness(report):
-    assert report["valid"] or re.fullmatch(LATENESS_PATTERN, report["invalid_reason"])
-    check_strict_limit(report["valid"], report.get("invalid_reason"))
+    if report["valid"]:
+        return
+    match = re.fullmatch(LATENESS_PATTERN, report["invalid_reason"])
+    assert match, report["invalid_reason"]
+    check_strict_limit(False, match[0], excess_s=(float(match[1]) - float(match[2])) / 1000)
 
 
 def assert_promises_kept(exit_code, report):
@@ -379,12 +381,11 @@ def test_dilated_run_waits_for_a_stalled_swarm_and_matches_the_simulator(tmp_pat
 )
 @pytest.mark.real_time
 def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
-    # Loopback addresses that depend on the process keep the fixed ports of parallel runs apart.
-    prefix = socket.inet_ntoa((127 << 24 | os.getpid() % 65536 << 8).to_bytes(4, "big"))[:-1]
+    port = find_free_port(count=8)
     scenario = write_scenario(tmp_path)
     record_directory = tmp_path / "records"
     options = ["--mode", "sockets", "--threads", "1", "--record-dir", record_directory]
-    options += ["--hosts", f"{prefix}1:7000,{prefix}2:7000", *routing]
+    options += ["--hosts", f"127.0.0.1:{port},127.0.0.2:{port}", *routing]
     command = [FOGRELAY, "bench", scenario, *options, "--start-time", str(time.time() + 4)]
     hosts = [subprocess.Popen([*command, "--host-index", str(index)]) for index in range(2)]
     assert [host.wait() for host in hosts] == [0, 0]

@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -61,12 +62,15 @@ def test_encrypted_dash_arrives_from_fog_nodes(source, start_cluster):
         start_cluster("--input", f"{source.url}/hls/live.mpd", "--site-count", 1, "--fog-count", 22)
     )
     assert_next_segments_equal(source, gateway, SHAKA_TEMPLATES)
+    start_time = time.time()
     first_index = len(gateway.read_events("play"))
     assert_next_segments_equal(source, gateway, SHAKA_TEMPLATES)
     assert gateway.read_object("/hls/live.mpd") in source.manifests
     assert_no_skips(gateway)
     fraction = gateway.get_fog_fraction(first_index)
-    check_strict_limit(fraction >= 0.95, f"fog nodes delivered {fraction:.2f} of the bytes")
+    check_strict_limit(
+        fraction >= 0.95, f"fog nodes delivered {fraction:.2f} of the bytes", start_time
+    )
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ import json
 import signal
 import statistics
 import threading
+import time
 from http.server import ThreadingHTTPServer
 
 import pytest
@@ -114,6 +115,7 @@ def test_page_changes_its_match_without_a_reload(internet):
         wait_until(lambda: viewer.list_options("match") == ["Main", "Semi final"], "both matches")
         load_time = viewer.execute_script("return performance.timeOrigin")
 
+        start_time = time.time()
         delays_ms = []
         for name, cdn in [("semi_final", second_cdn), ("main", viewer.cdn)] * 3:
             cdn.viewer_paths.clear()
@@ -128,7 +130,9 @@ def test_page_changes_its_match_without_a_reload(internet):
         viewer.cdn = second_cdn
         viewer.wait_until_cdn_is_unused()
         assert viewer.execute_script("return performance.timeOrigin") == load_time
-        check_strict_limit(statistics.median(delays_ms) <= 500, f"changes took {delays_ms} ms")
+        check_strict_limit(
+            statistics.median(delays_ms) <= 500, f"changes took {delays_ms} ms", start_time
+        )
 
 
 def test_page_returns_to_mpeg_ts(start_cluster, stream_path, browser):

@@ -1,6 +1,7 @@
 """Unmodified web players decrypt shaka-packager's stream through `fogrelay play`."""
 
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -52,10 +53,11 @@ def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, brows
     source, cluster = start_stream(pool, start_cluster, player, scheme)
     browser.get(f"{source.url}/?player={player}&gateway={cluster.description['player_url'][:-1]}")
     wait_for_decrypted_frames(browser, 125)
+    start_time = time.time()
     source.viewer_paths.clear()
     wait_for_decrypted_frames(browser, 250)
     paths = [path for path in source.viewer_paths if not path.startswith("/hls/time")]
-    check_strict_limit(not paths, f"the CDN received {paths}")
+    check_strict_limit(not paths, f"the CDN received {paths}", start_time)
 
 
 @pytest.mark.slow
@@ -75,6 +77,7 @@ def test_player_continues_through_an_outage_and_a_rollout(pool, start_cluster, b
         play_frames()
 
     play_frames()
+    start_time = time.time()
     browser.execute_script("stallDurationsMs.length = 0")
     servers = kill_servers(cluster)
     play_frames()
@@ -87,7 +90,7 @@ def test_player_continues_through_an_outage_and_a_rollout(pool, start_cluster, b
     operator.send_control("set-rollout", 100)
     wait_for_return()
     durations_ms = browser.execute_script("return stallDurationsMs")
-    check_strict_limit(not durations_ms, f"stalls of {durations_ms} ms")
+    check_strict_limit(not durations_ms, f"stalls of {durations_ms} ms", start_time)
 
 
 def test_demo_plays_in_shaka_player(pool, browser, tmp_path):

@@ -127,6 +127,7 @@ def test_three_devices_play_one_stream_from_fog_nodes(start_cluster, stream_path
     cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 22)
     gateway = HomeGateway(cluster)
     wait_for_fog_delivery([gateway.player])
+    start_time = time.time()
     first_index = len(gateway.player.read_events("play"))
     tokens = [gateway.login.issue_token(sub=f"viewer-{index}") for index in range(3)]
     header = ["-headers", f"Authorization: Bearer {tokens[2]}\r\n"]
@@ -139,7 +140,9 @@ def test_three_devices_play_one_stream_from_fog_nodes(start_cluster, stream_path
         assert_source_frames(finish_decoding(decoder, 150), stream_path)
     assert_no_skips(gateway.player)
     fraction = gateway.player.get_fog_fraction(first_index)
-    check_strict_limit(fraction >= 0.95, f"fog nodes delivered {fraction:.2f} of the bytes")
+    check_strict_limit(
+        fraction >= 0.95, f"fog nodes delivered {fraction:.2f} of the bytes", start_time
+    )
     assert gateway.player.read_log().count("admitted the device") == 3
     gateway.assert_log_has_no_secret(*tokens)
 
@@ -195,7 +198,9 @@ def test_access_ends_with_the_token_or_its_key_unless_it_is_renewed(small_cluste
     assert gateway.admit_device(token, 2) == base_paths[1]
     close_time = read_until_closed(expiring, 20)
     assert close_time >= expiry_time
-    check_strict_limit(close_time < expiry_time + 1, f"{close_time - expiry_time:.1f} s too long")
+    check_strict_limit(
+        close_time < expiry_time + 1, f"{close_time - expiry_time:.1f} s too long", expiry_time
+    )
     assert gateway.get_status(f"{base_paths[0]}/stream.m3u8") == 401
     while time.time() < expiry_time + 3:
         assert renewed.read1(65536)

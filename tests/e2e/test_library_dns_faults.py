@@ -86,9 +86,11 @@ def test_library_passes_over_a_silent_name_server(internet, start_servers, examp
         silent_server.settimeout(30)
         process = start_in_home(cluster, internet.add_home(), resolver_text, command)
         silent_server.recv(1500)
-        start_time = time.monotonic()
+        query_time = time.time()
         wait_until(lambda: dns.query_count, "a query at the second server")
-        delay_s = time.monotonic() - start_time
+        delay_s = time.time() - query_time
         assert process.wait(timeout=30) == 0
     assert delay_s < 4.5
-    check_strict_limit(delay_s < 1.5, f"the second server was asked after {delay_s:.1f} s")
+    check_strict_limit(
+        delay_s < 1.5, f"the second server was asked after {delay_s:.1f} s", query_time
+    )

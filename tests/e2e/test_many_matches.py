@@ -91,6 +91,7 @@ def test_zipf_audience_shares_the_fog_nodes_and_a_page_changes_its_match(start_c
         get_statistics = "return window.fogrelayPlayer.getStatistics()"
         get_state = "return window.fogrelayPlayer.getState().name"
         wait_until(lambda: browser.execute_script(get_state) == "playing", "playback")
+        start_time = time.time()
         delays_ms = []
         for index in range(1, 10):
             name = format_stream_name(index)
@@ -100,4 +101,6 @@ def test_zipf_audience_shares_the_fog_nodes_and_a_page_changes_its_match(start_c
             assert browser.current_url.endswith(f"stream={name}")
         assert browser.execute_script(get_statistics)["skippedCount"] == 0
         assert max(delays_ms) <= 2500  # A keyframe interval, and the start of the decoder.
-        check_strict_limit(statistics.median(delays_ms) <= 500, f"changes took {delays_ms} ms")
+        check_strict_limit(
+            statistics.median(delays_ms) <= 500, f"changes took {delays_ms} ms", start_time
+        )

@@ -48,8 +48,10 @@ def test_report_shows_a_paused_origin_after_the_servers_have_restarted(start_clu
     incident = max(incidents, key=lambda item: item["duration_s"])
     onset_s = datetime.fromisoformat(incident["start"]).timestamp() - pause_time_s
     assert -1 <= onset_s < 9
-    check_strict_limit(onset_s < 2.5, f"the start is {onset_s:.1f} s late")
-    check_strict_limit(7 <= incident["duration_s"] <= 11, f"9 s reported as {incident}")
+    check_strict_limit(onset_s < 2.5, f"the start is {onset_s:.1f} s late", pause_time_s)
+    check_strict_limit(
+        7 <= incident["duration_s"] <= 11, f"9 s reported as {incident}", pause_time_s
+    )
     assert incident["viewers"] == 4  # With the player of the cluster's own page.
     assert report["peak_viewers"] == 4
     assert 15 < report["totals"]["interrupted_hours"] * 3600 < 4 * 14

@@ -73,7 +73,12 @@ def measure_household_flow(internet, home, flow_mbps, duration_s):
     running_duration_s = duration_s - measure_stall_s(start_time, start_time + duration_s)
     assert len(samples) > 0.9 * running_duration_s / interval_s, "the flow did not load the link"
     delay_s = get_adapted_delay_s(samples)
-    check_strict_limit(delay_s < MAX_DELAY_S, f"the p95 of all packets is {1000 * delay_s:.0f} ms")
+    check_strict_limit(
+        delay_s < MAX_DELAY_S,
+        f"the p95 of all packets is {1000 * delay_s:.0f} ms",
+        start_time,
+        delay_s - MAX_DELAY_S,
+    )
     intervals = list_disturbed_intervals(start_time, start_time + duration_s)
     return [
         (send_time, delay_s)
@@ -120,13 +125,16 @@ def test_household_flow_waits_under_25_ms_on_a_barely_overloaded_link(internet, 
         time.sleep(2)
         return 8e-6 * node.get_metric("fog_upload_limit_bytes_per_second")
 
+    start_time = time.time()
     with ThreadPoolExecutor(1) as executor:
         limit_mbps = executor.submit(read_limit_after_2_s)
         delay_s = get_adapted_delay_s(measure_household_flow(internet, home, 2.95, duration_s=13))
     print(f"after 2 s: {limit_mbps.result():.1f} Mbps; p95 after 3 s: {1000 * delay_s:.1f} ms")
     assert delay_s < MAX_DELAY_S
     assert node.get_metric("fog_subscribers") >= PLAYER_COUNT / 2
-    check_strict_limit(limit_mbps.result() < 0.8 * LINK_MBPS, "the node has not yielded within 2 s")
+    check_strict_limit(
+        limit_mbps.result() < 0.8 * LINK_MBPS, "the node has not yielded within 2 s", start_time
+    )
 
 
 def test_fog_node_leaves_the_link_to_a_tcp_upload(internet, loaded_home):

@@ -73,6 +73,7 @@ def test_loss_of_a_third_of_the_fog_nodes_causes_no_skip(start_cluster, browser,
     cluster = start_cluster(*FULL_CLUSTER)
     with run_library_player(cluster) as (output, skipped_sequences):
         players = start_audience(cluster, browser)
+        start_time = time.time()
         time.sleep(SAMPLE_DURATION_S)
         # Without the scheduler, the idle slots of the other nodes cannot hide the loss.
         cluster.kill_member(cluster.get_members("scheduler")[0])
@@ -87,17 +88,26 @@ def test_loss_of_a_third_of_the_fog_nodes_causes_no_skip(start_cluster, browser,
     output_path = tmp_path / "library.ts"
     output_path.write_bytes(output)
     assert_decodes(output_path, has_loss=bool(skipped_sequences))
-    check_strict_limit(not skipped_sequences, f"the library skipped {skipped_sequences}")
-    check_strict_limit(statistics["skippedCount"] == 0, f"the page skipped: {statistics}")
-    check_strict_limit(delay_ms < 2500, f"the p99 from camera to screen is {delay_ms} ms")
+    check_strict_limit(
+        not skipped_sequences, f"the library skipped {skipped_sequences}", start_time
+    )
+    check_strict_limit(
+        statistics["skippedCount"] == 0, f"the page skipped: {statistics}", start_time
+    )
+    check_strict_limit(
+        delay_ms < 2500, f"the p99 from camera to screen is {delay_ms} ms", start_time
+    )
 
 
 @only_chromium
 def test_low_delay_setting_keeps_a_full_cluster_below_one_second(start_cluster, browser):
     cluster = start_cluster(*FULL_CLUSTER, "--set", "low_delay=true")
     players = start_audience(cluster, browser)
+    start_time = time.time()
     time.sleep(SAMPLE_DURATION_S)
     delay_ms = measure_screen_delay_p99_ms(browser)
     delays_ms = [event["delay_ms"] for player in players for event in player.read_events("play")]
     assert get_percentile(delays_ms, 0.5) < 400
-    check_strict_limit(delay_ms < 1000, f"the p99 from camera to screen is {delay_ms} ms")
+    check_strict_limit(
+        delay_ms < 1000, f"the p99 from camera to screen is {delay_ms} ms", start_time
+    )

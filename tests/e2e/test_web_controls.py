@@ -177,13 +177,14 @@ def test_replay_stays_behind_until_the_live_button(cluster, browser):
     start_playback(browser, cluster.url)
     span = "currentTime - document.querySelector('video').seekable.start(0)"
     wait_until(lambda: evaluate_on_video(browser, span) > 4, "4 s of playback")
+    start_time = time.time()
     restart_count = browser.count_restarts()
     browser.find_element("id", "rewind").click()
     browser.take_frames()
     wait_for_frames(browser, 40)
     is_replaying = get_delay_s() > 4 and not call_player(browser, "isLive()")
     if isinstance(browser, DefaultPriorityChromium) and browser.count_restarts() > restart_count:
-        check_strict_limit(is_replaying, "a restart of the playback ended the replay")
+        check_strict_limit(is_replaying, "a restart of the playback ended the replay", start_time)
     else:
         assert is_replaying, f"the delay is {get_delay_s()} s"
     browser.find_element("id", "live").click()

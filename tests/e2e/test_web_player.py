@@ -1,5 +1,7 @@
 """The browser player's transport: browsers with default settings, in homes behind NATs."""
 
+import time
+
 import pytest
 from host_stalls import count_excused_chunks
 from media_streams import assert_consecutive_frames
@@ -8,14 +10,10 @@ from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
 from selenium.common import WebDriverException
 from stream_checks import assert_no_discards
+from strict_limits import check_strict_limit
 from test_guards import get_udp_address
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_control
-
-# Not strict: at niceness 0 the browser competes with the CPU-bound tests, and fails only at times.
-MAY_LACK_CPU_TIME = pytest.mark.xfail(
-    raises=(AssertionError, WebDriverException), reason="journal/bugs/tests-miss-strict-limits.md"
-)
 
 
 @pytest.mark.parametrize(
@@ -23,7 +21,7 @@ MAY_LACK_CPU_TIME = pytest.mark.xfail(
     [
         ("chromium", "port_restricted"),
         ("firefox", "symmetric"),
-        pytest.param("chromium_default_priority", "port_restricted", marks=MAY_LACK_CPU_TIME),
+        ("chromium_default_priority", "port_restricted"),
     ],
 )
 def test_fog_nodes_supply_a_browser_without_a_skip_while_a_fifth_die(
@@ -32,16 +30,23 @@ def test_fog_nodes_supply_a_browser_without_a_skip_while_a_fifth_die(
     """measure_web_player.py runs each browser behind each type."""
     cluster = start_servers("--site-count", 1)
     nodes = start_reachable_fog_nodes(internet, cluster, nat_type)
-    with WebViewer(add_nat_home(internet, nat_type), browser_name) as viewer:
-        viewer.open_player_page(cluster.description["web_player_url"])
-        viewer.wait_for_fog_delivery()
-        kill_busiest_nodes(nodes, len(nodes) // 5)
-        viewer.wait_for_chunks(40)
-        viewer.wait_for_fog_delivery()
-        viewer.take_frames()
-        wait_for_frames(viewer, 10)
-        assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
-        assert viewer.take_console_errors() == []
+    start_time = time.time()
+    try:
+        with WebViewer(add_nat_home(internet, nat_type), browser_name) as viewer:
+            viewer.open_player_page(cluster.description["web_player_url"])
+            viewer.wait_for_fog_delivery()
+            kill_busiest_nodes(nodes, len(nodes) // 5)
+            viewer.wait_for_chunks(40)
+            viewer.wait_for_fog_delivery()
+            viewer.take_frames()
+            wait_for_frames(viewer, 10)
+            assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
+            assert viewer.take_console_errors() == []
+    except (AssertionError, WebDriverException) as error:
+        if browser_name != "chromium_default_priority":
+            raise
+        # At niceness 0, the browser competes with the CPU-bound tests.
+        check_strict_limit(False, f"{error!r:.200}", start_time)
 
 
 @pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
