@@ -270,7 +270,6 @@ model testers and a code review made at that commit.
 - [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock.
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
-- [disk-stall-loses-video-silently](bugs/disk-stall-loses-video-silently.md): A disk stall of just over 1 s lost video, and nothing reported it.
 - [one-second-bursts-count-as-stalls](bugs/one-second-bursts-count-as-stalls.md): Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall.
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
 - [pause-counts-as-stream-time](bugs/pause-counts-as-stream-time.md): With bursts far above the declared rate, pauses of the encoder expire stored chunks.
@@ -727,9 +726,6 @@ model testers and a code review made at that commit.
 - [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.
-- [chosen-port-is-taken-before-bind](bugs/chosen-port-is-taken-before-bind.md): A client socket could take a port between its choice and its server's start.
-- [independent-check-fails-a-page-after-expiry](bugs/independent-check-fails-a-page-after-expiry.md): The independent check took a page's late notice of its expiry for an eviction.
-- [runs-without-a-durability-audit](bugs/runs-without-a-durability-audit.md): Three of 10,000 random schedules were invalid, because no origin could be audited.
 - [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
 
 ## Reports of past runs

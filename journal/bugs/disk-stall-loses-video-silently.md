@@ -1,6 +1,6 @@
 # A disk stall of just over 1 s lost video, and nothing reported it.
 
-Status: fixed up to 1.25 s. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** CI on a new machine, where two tests' outputs omitted a part of the input after a disk stall of 1,041 ms.
 

@@ -1,6 +1,6 @@
 # Three of 10,000 random schedules were invalid, because no origin could be audited.
 
-Status: closed, because no audit is possible. Area: Tests.
+Status: not a bug. Area: Tests.
 
 **Found by** [a run of 10,000 schedules](../reports/traces-of-10000-schedules.md), which had traced one of them.
 

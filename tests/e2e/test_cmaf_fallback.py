@@ -115,6 +115,7 @@ def test_response_continues_while_all_servers_die_and_return(source, start_clust
     cluster = start_live_cluster(source, start_cluster, "cdn_spread_ms=0")
     cdn = start_cdn(source)
     gateway = Gateway(cluster, cdn_url=cdn.url)
+    start_time = time.time()
     reader = LiveReader(source, gateway)
     reader.wait_until_cdn_is_unused(cdn)
     source.wait_for_part("0", reader.number, 0)
@@ -126,7 +127,9 @@ def test_response_continues_while_all_servers_die_and_return(source, start_clust
     reader.stop()
     counters = gateway.get_status()["gateway"]
     assert counters["continued_count"] > 0 and counters["aborted_count"] == 0
-    check_strict_limit(reader.max_silence_s < 1.5, f"a silence of {reader.max_silence_s:.2f} s")
+    check_strict_limit(
+        reader.max_silence_s < 1.5, f"a silence of {reader.max_silence_s:.2f} s", start_time
+    )
 
 
 @pytest.mark.slow
@@ -134,6 +137,7 @@ def test_response_continues_through_a_rollout_of_100_0_and_100(source, start_clu
     cluster = start_live_cluster(source, start_cluster)
     cdn, operator = start_cdn(source), Operator(cluster)
     gateway = Gateway(cluster, cdn_url=cdn.url)
+    start_time = time.time()
     reader = LiveReader(source, gateway)
     reader.wait_until_cdn_is_unused(cdn)
     result = operator.send_control("set-rollout", 101, check=False)
@@ -148,7 +152,9 @@ def test_response_continues_through_a_rollout_of_100_0_and_100(source, start_clu
     reader.wait_until_cdn_is_unused(cdn)
     reader.stop()
     assert gateway.read_events("skip") == gateway.read_events("gap") == []
-    check_strict_limit(reader.max_silence_s < 1, f"a silence of {reader.max_silence_s:.2f} s")
+    check_strict_limit(
+        reader.max_silence_s < 1, f"a silence of {reader.max_silence_s:.2f} s", start_time
+    )
 
 
 def test_gateway_that_starts_without_any_edge_keeps_the_player_on_its_urls(source, start_cluster):

@@ -31,8 +31,9 @@ def test_player_decrypts_the_sources_objects_from_fog_nodes(internet, player, br
         viewer.open_page(delay_s=2)
         viewer.wait_until_cdn_is_unused()
         viewer.wait_for_fog_delivery()
+        start_time = time.time()
         fraction = viewer.measure_fog_fraction(5)
-        check_strict_limit(fraction >= 0.95, f"fog nodes delivered {fraction:.1%}")
+        check_strict_limit(fraction >= 0.95, f"fog nodes delivered {fraction:.1%}", start_time)
         assert viewer.check_objects() >= 8
 
 
@@ -45,8 +46,9 @@ def test_player_follows_a_switch_and_continues_through_failures(internet, player
         viewer.open_page(delay_s=3)
         viewer.wait_for_video("video0")
         viewer.wait_until_cdn_is_unused()
+        start_time = time.time()
         stalls_ms = viewer.run_faults(nodes)
-        check_strict_limit(not any(stalls_ms.values()), f"stalls of {stalls_ms} ms")
+        check_strict_limit(not any(stalls_ms.values()), f"stalls of {stalls_ms} ms", start_time)
         assert sum(map(sum, stalls_ms.values())) < 2000, stalls_ms
         assert viewer.check_objects() >= 40 and viewer.get_statistics()["abortedCount"] == 0
 
