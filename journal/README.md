@@ -14,6 +14,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [cmaf-loaders](cmaf-loaders.md): Loaders for hls.js, Shaka Player and dash.js, and their stalls.
 - [cmaf-object-identity](cmaf-object-identity.md): Versions of objects across restarts of a packager, and media that stays on the CDN.
 - [cmaf-push-ingest](cmaf-push-ingest.md): Uploads from a packager, followed by the code that pulls.
+- [cmaf-source-evidence](cmaf-source-evidence.md): When a pulled object is complete, and which run of the packager it belongs to.
 - [cmaf-track-format](cmaf-track-format.md): Carrying a packager's HLS and DASH objects byte for byte.
 - [tracks](tracks.md): Separate keys and sequence numbers for each rendition and stream.
 - [connections](connections.md): The separation of connections, server sets and subscriptions.

@@ -14,7 +14,7 @@ The checksum costs 4 bytes in each record, an estimated 0.1% at 4 Mbps. The chun
 continues from any prefix. The same evidence also serves a viewer that misses a reset record in a skip.
 
 What remains is the time before the evidence. For one sample of 2 s after such a restart, the gateway still served the
-previous initialization segment and manifest.
+previous initialization segment and manifest. [cmaf-source-evidence](cmaf-source-evidence.md) continues from there.
 
 ## Media that stays on the CDN
 

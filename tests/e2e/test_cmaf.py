@@ -3,6 +3,7 @@
 Unless a test sets cdn_url, its gateway has no CDN, so each byte has come through fogrelay.
 """
 
+import gzip
 import itertools
 import os
 import re
@@ -12,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cmaf_sources import LICENCE, Gateway, Source
+from cmaf_sources import LICENCE, Gateway, Source, SourceHandler
 from operator_commands import Operator, find_free_port
 from processes import run_command, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
@@ -344,6 +345,27 @@ def test_stalled_source_is_reported_while_another_stream_plays_and_may_restart(
     start_ffmpeg_dash(source)
     source.wait_for_object("/hls/0/2.m4s")
     assert_next_segments_equal(source, gateway, FFMPEG_TEMPLATES, count=2)
+
+
+class GuardedHandler(SourceHandler):
+    """Exchanges the input's token for a cookie, and compresses whatever the request accepts."""
+
+    def do_GET(self):
+        stored = self.server.objects.get(self.path.partition("?")[0])
+        if not self.path.endswith("?token=secret") and self.headers["Cookie"] != "session=1":
+            self.send_body(b"", 403)
+        elif stored and stored.is_complete:
+            headers = {"Content-Encoding": "gzip", "Set-Cookie": "session=1; Path=/"}
+            self.send_body(gzip.compress(stored.content), headers=headers)
+        else:
+            self.send_body(b"", 404)
+
+
+def test_source_with_cookies_and_gzip_plays(source, start_cluster):
+    source.RequestHandlerClass = GuardedHandler
+    url = start_ffmpeg_dash(source, "-use_timeline 1")
+    gateway = Gateway(start_cluster("--input", f"{url}?token=secret", *SMALL_CLUSTER))
+    assert_next_segments_equal(source, gateway, FFMPEG_TEMPLATES, count=1)
 
 
 def test_up_names_the_cause_of_a_wrong_source(source, tmp_path):

@@ -15,8 +15,13 @@ void ObjectWriter::add_payload(SequenceNumber sequence, ByteView payload, bool i
   }
 }
 
-// The source may reuse names after a restart.
+// The source may reuse names after a restart. One restart can show in several steps, between which
+// the store has only some documents of the new run.
 void ObjectWriter::write_previous_run() {
+  const auto has_bytes = [](const auto& entry) {
+    return entry.second.find_next_offset(0).has_value();
+  };
+  if (std::ranges::none_of(store_.get_objects(), has_bytes)) return;
   write_store(output_directory_ / fmt::format("before-restart-{}", ++restart_count_));
 }
 

@@ -32,7 +32,8 @@ cmaf_ingest::PullOptions open_source(const OriginFile& file, const ingest::Inges
   const cmaf_ingest::PushUrl url = cmaf_ingest::parse_push_url(input.source);
   return {.url = url.manifest_url,
           .requester = std::make_unique<cmaf_ingest::PushReceiver>(
-              url, file.host.state_directory / ("uploads_" + input.stream_name))};
+              url, file.host.state_directory / ("uploads_" + input.stream_name)),
+          .is_pushed = true};
 }
 
 class MixedIngest final : public ingest::Ingest {

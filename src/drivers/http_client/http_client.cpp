@@ -10,6 +10,13 @@
 
 namespace fogrelay::http_client {
 
+std::optional<Duration> parse_http_date(const std::string& text) {
+  const std::time_t time = curl_getdate(text.c_str(), nullptr);
+  constexpr std::int64_t max_time = 1LL << 36;  // Its microseconds do not overflow.
+  if (time <= 0 || std::cmp_greater(time, max_time)) return std::nullopt;
+  return std::chrono::seconds{time};
+}
+
 struct HttpClient::Transfer {
   Transfer(CURLM* multi, Request new_request)
       : request{std::move(new_request)}, multi_handle{multi} {}
@@ -65,11 +72,14 @@ HttpClient::HttpClient(std::optional<std::filesystem::path> ca_path)
   multi_handle_ = curl_multi_init();
   constexpr long max_cached_connection_count = 64;
   curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, max_cached_connection_count);
+  cookie_share_ = curl_share_init();
+  curl_share_setopt(cookie_share_, CURLSHOPT_SHARE, CURL_LOCK_DATA_COOKIE);
 }
 
 HttpClient::~HttpClient() {
   transfers_.clear();
   curl_multi_cleanup(multi_handle_);
+  curl_share_cleanup(cookie_share_);
 }
 
 RequestId HttpClient::start_request(Request new_request) {
@@ -88,6 +98,15 @@ RequestId HttpClient::start_request(Request new_request) {
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_USERAGENT, "fogrelay");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  // After a timeout, libcurl closes an HTTP/1.1 connection, but keeps using a dead HTTP/2 one.
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  // Otherwise the end of a request blocks until its name resolution has ended.
+  curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+  if (request.decodes_content) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
+  if (request.uses_cookies) {
+    curl_easy_setopt(handle, CURLOPT_COOKIEFILE, "");  // Enables cookies, without a file.
+    curl_easy_setopt(handle, CURLOPT_SHARE, cookie_share_);
+  }
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer->header_lines);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer->error_text.data());
   curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, Transfer::receive_header_line);

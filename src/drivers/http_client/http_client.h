@@ -21,7 +21,9 @@ struct Request {
   std::string method = "GET";
   Headers headers;
   std::string body;
-  Duration idle_timeout = 10s;  // For the connection, the response's head and each further byte.
+  Duration idle_timeout = 10s;   // For the connection, the response's head and each further byte.
+  bool decodes_content = false;  // Accepts gzip and similar codings, and removes them.
+  bool uses_cookies = false;     // Shares them with the client's other such requests.
   // Optional. Returning false ends the request without an error.
   std::function<bool(unsigned status, const Headers& headers)> handle_head;
   std::function<bool(ByteView bytes)> handle_body;
@@ -29,6 +31,9 @@ struct Request {
   // may call the Requester.
   std::function<void(const std::string& error)> handle_end;
 };
+
+// Returns the time since the Unix epoch, or nullopt if `text` is not the value of a date header.
+[[nodiscard]] std::optional<Duration> parse_http_date(const std::string& text);
 
 // No handler runs during these calls. Redirects are not followed.
 class Requester {
@@ -66,6 +71,7 @@ class HttpClient final : public PolledRequester {
 
   std::optional<std::filesystem::path> ca_path_;
   void* multi_handle_;
+  void* cookie_share_;
   std::map<RequestId, std::unique_ptr<Transfer>> transfers_;
   RequestId last_id_ = 0;
 };

@@ -279,6 +279,12 @@ bool ObjectStore::add_document_part(TimePoint now, const ObjectRecord& record) {
     if (previous != nullptr) previous->is_current = false;
     return true;
   }
+  // An origin sends a reset before a changed initialization segment, unless it has not seen the
+  // previous run. Of the other documents, only the input's manifest may lack a version.
+  if (previous != nullptr && previous->gap_count != gap_count_ && previous->content != *content &&
+      encoded->version == DocumentVersion{} && encoded->name != source_.manifest_path) {
+    discard_previous_run();
+  }
   documents_[record.object_id] = {
       {std::string{encoded->name}, std::move(*content), encoded->version},
       true,

@@ -1,9 +1,40 @@
 #include "media/cmaf_ingest/dash_follower.h"
 
+#include <ranges>
+#include <utility>
+
 namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration skipped_segment_duration = 2s;
+// A packager may compute availabilityStartTime anew for each MPD.
+constexpr Duration start_time_tolerance = 100ms;
+constexpr Duration max_clock_step = 10ms;  // For each MPD, because a cache may have held it.
+
+// Where the timeline of the highest video ends, since availabilityStartTime.
+struct TimelineEnd {
+  const Representation* video = nullptr;
+  DashSegment segment;
+  Duration time{};
+};
+
+std::optional<TimelineEnd> find_timeline_end(const std::vector<Period>& periods) {
+  for (const Period& period : std::views::reverse(periods)) {
+    if (period.videos.empty()) continue;
+    const Representation& video = period.videos.front();
+    if (!video.has_timeline()) break;
+    if (const std::optional<DashSegment> last = video.find_latest_segment({}))
+      return TimelineEnd{&video, *last,
+                         period.start + video.to_period_time(last->time + last->duration)};
+  }
+  return std::nullopt;
+}
+
+cmaf::DocumentVersion get_position(const Mpd& mpd, Duration start_time) {
+  const Duration end_time = find_timeline_end(mpd.periods).value_or(TimelineEnd{}).time;
+  return {static_cast<std::uint64_t>(start_time / 1ms),
+          static_cast<std::uint64_t>(std::max<Duration>(end_time, 0s) / 1ms)};
+}
 
 }  // namespace
 
@@ -14,17 +45,25 @@ void DashFollower::handle_manifest(const std::string& text) {
     context_.report_error(context_.manifest_url,
                           "the stream is not live: the MPD's type is not \"dynamic\"");
     if (!availability_start_time_) return;
-  } else if (availability_start_time_.value_or(mpd.availability_start_time) !=
-             mpd.availability_start_time) {
-    context_.has_restarted = true;
+  } else if (!check_version(mpd)) {
     return;
   }
+  update_clock_offset(mpd);
   const Duration start_time = availability_start_time_.value_or(mpd.availability_start_time);
+  const cmaf::DocumentVersion position = get_position(mpd, start_time);
+  const cmaf::DocumentVersion previous_position =
+      std::exchange(context_.manifest_positions[context_.manifest_url.get_path()], position);
+  StartPosition start_position = StartPosition::live_edge;
+  if (!std::exchange(availability_start_time_, start_time)) {
+    start_position = context_.choose_start_position(
+        position.sequence == previous_position.sequence && position >= previous_position);
+    if (start_position == StartPosition::next_segment) withheld_text_ = text;
+  }
   // The description precedes all objects, because its run_id makes viewers discard earlier ones.
   if (const Period* period = mpd.find_last_video_period()) {
     std::vector<cmaf::RenditionPattern> patterns;
     for (const Representation& video : period->videos) {
-      has_timeline_ = video.runs.empty() || video.runs.back().count;
+      has_timeline_ = video.has_timeline();
       const HttpUrl url = context_.resolve_url(resolve_base_url(context_, video),
                                                video.expand_template(video.media_template, {}));
       patterns.push_back({.pattern = url.target, .representation_id = video.id});
@@ -34,10 +73,14 @@ void DashFollower::handle_manifest(const std::string& text) {
                                  static_cast<std::uint64_t>(start_time / 1ms));
   }
   std::set<Key> keys;
-  for (const Period& period : mpd.periods) follow_period(period, start_time, keys);
+  for (const Period& period : mpd.periods) {
+    const bool is_new = !periods_.empty() && period.start > periods_.back().start;
+    follow_period(period, is_new ? StartPosition::first_segment : start_position, keys);
+  }
   std::erase_if(followers_, [&](const auto& entry) { return !keys.contains(entry.first); });
-  availability_start_time_ = start_time;
   periods_ = std::move(mpd.periods);
+  publish_time_ = std::max(publish_time_, mpd.publish_time);
+  if (text == withheld_text_ && !context_.multiplexer.has_run_content()) return;
   // A static MPD may lack publishTime.
   const cmaf::DocumentVersion version{
       mpd.is_dynamic ? static_cast<std::uint64_t>(mpd.publish_time / 1ms) : UINT64_MAX};
@@ -45,7 +88,49 @@ void DashFollower::handle_manifest(const std::string& text) {
                                         context_.get_expiry_time(get_reload_interval()));
 }
 
+bool DashFollower::check_version(const Mpd& mpd) {
+  if (!availability_start_time_) return true;
+  const bool has_other_start = std::chrono::abs(mpd.availability_start_time -
+                                                *availability_start_time_) > start_time_tolerance;
+  if (has_other_start && mpd.publish_time >= publish_time_) {
+    context_.has_restarted = true;
+    return false;
+  }
+  const std::optional<TimelineEnd> end = find_timeline_end(mpd.periods);
+  const std::optional<TimelineEnd> newest_end = find_timeline_end(periods_);
+  const bool ends_earlier =
+      end && newest_end && end->time + start_time_tolerance < newest_end->time;
+  if (!ends_earlier && mpd.publish_time >= publish_time_) {
+    regression_check_.handle_newest_manifest();
+    return true;
+  }
+  OlderManifest manifest;
+  if (const Period* period = mpd.find_last_video_period()) {
+    const Representation& video = period->videos.front();
+    manifest.segment_duration =
+        std::max<Duration>(video.to_duration(video.get_max_duration()), 1ms);
+  }
+  if (ends_earlier && mpd.publish_time >= publish_time_) {
+    manifest.missing_segment_count = (newest_end->time - end->time) / manifest.segment_duration;
+    manifest.last_url =
+        context_.resolve_url(resolve_base_url(context_, *end->video),
+                             end->video->expand_template(end->video->media_template, end->segment));
+  }
+  regression_check_.handle_older_manifest(manifest);
+  return false;
+}
+
+// The stated time is older than the response, so it only shows a clock that is ahead.
+void DashFollower::update_clock_offset(const Mpd& mpd) {
+  const Duration local_time = context_.wall_time - context_.clock_offset;
+  const Duration offset =
+      std::max<Duration>(mpd.current_time.value_or(local_time) - local_time, 0s);
+  context_.clock_offset = std::max(offset, context_.clock_offset - max_clock_step);
+  context_.wall_time = local_time + context_.clock_offset;
+}
+
 void DashFollower::advance_downloads() {
+  context_.has_restarted |= regression_check_.poll_restart();
   for (auto& [key, follower] : followers_) follower.advance_downloads();
   skip_omitted_period();
 }
@@ -64,21 +149,30 @@ void DashFollower::skip_omitted_period() {
   context_.skip_segment(
       list_tracks(VideoSelection(context_.tracks.size()), 0),
       {std::max(time, *availability_start_time_ + period->start), skipped_segment_duration},
-      period->omission_cause);
+      period->omission_cause, /*is_in_break=*/periods_.size() > 1 || period->start > 0s);
 }
 
-void DashFollower::follow_period(const Period& period, Duration availability_start_time,
+void DashFollower::follow_period(const Period& period, StartPosition position,
                                  std::set<Key>& keys) {
-  const bool is_new_period = !periods_.empty() && period.start > periods_.back().start;
+  std::map<std::string, std::vector<std::string>> patterns_by_id;
   const auto follow_representation = [&](const Representation& representation,
                                          const Destination& destination) {
-    const Key key{period.start, representation.id};
+    // Adaptation sets may repeat a representation, or reuse its id for other media.
+    std::vector<std::string>& patterns = patterns_by_id[representation.id];
+    const std::string pattern =
+        context_
+            .resolve_url(resolve_base_url(context_, representation),
+                         representation.expand_template(representation.media_template, {}))
+            .target;
+    if (std::ranges::count(patterns, pattern) > 0) return;
+    const Key key{period.start, representation.id, patterns.size()};
+    patterns.push_back(pattern);
     if (!keys.insert(key).second) return;
     RepresentationFollower& follower =
-        followers_.try_emplace(key, context_, destination, !is_new_period).first->second;
+        followers_.try_emplace(key, context_, destination, position).first->second;
     context_.has_restarted |= follower.get_destination() != destination;
     follower.update_representation(representation,
-                                   {availability_start_time + period.start, period.duration});
+                                   {*availability_start_time_ + period.start, period.duration});
   };
   for (std::size_t index = 0; index < period.videos.size(); ++index) {
     const Destination tracks = list_tracks(context_.select_videos(period.videos), index);

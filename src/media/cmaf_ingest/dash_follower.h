@@ -1,6 +1,7 @@
 // Follows an MPD: each representation that a track carries, in each period.
 #pragma once
 
+#include "media/cmaf_ingest/regression_check.h"
 #include "media/cmaf_ingest/representation_follower.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -15,14 +16,20 @@ class DashFollower final : public ManifestFollower {
   [[nodiscard]] Duration get_reload_interval() const override { return has_timeline_ ? 200ms : 1s; }
 
  private:
-  using Key =
-      std::tuple<Duration, std::string>;  // The period's start, and the representation's id.
+  // The period's start, the representation's id, and how many earlier ones have the same id.
+  using Key = std::tuple<Duration, std::string, std::size_t>;
 
-  void follow_period(const Period& period, Duration availability_start_time, std::set<Key>& keys);
+  // Returns false for an MPD that is older than the last one, or is of another run.
+  [[nodiscard]] bool check_version(const Mpd& mpd);
+  void update_clock_offset(const Mpd& mpd);
+  void follow_period(const Period& period, StartPosition position, std::set<Key>& keys);
   void skip_omitted_period();
 
   SourceContext& context_;
   std::optional<Duration> availability_start_time_;
+  Duration publish_time_{};
+  RegressionCheck regression_check_{context_};
+  std::optional<std::string> withheld_text_;  // An MPD that may be the previous run's.
   bool has_timeline_ = false;
   std::vector<Period> periods_;  // Of the last MPD.
   Duration skipped_time_{};      // Of the last segment that was left to the CDN.

@@ -15,8 +15,12 @@ class HlsFollower final : public ManifestFollower {
 
  private:
   SourceContext& context_;
+  std::string text_;                                 // The published version.
   std::map<std::string, Destination> destinations_;  // These two are by the playlist's URI.
   std::map<std::string, PlaylistFollower> followers_;
 };
+
+// Removes the playlists on other hosts, such as a backup. Throws SourceError if no variant remains.
+void remove_external_playlists(SourceContext& context, MultivariantPlaylist& playlist);
 
 }  // namespace fogrelay::cmaf_ingest

@@ -1,5 +1,6 @@
 #include "media/cmaf_ingest/hls_parser.h"
 
+#include <boost/algorithm/string.hpp>
 #include <map>
 #include <set>
 #include <utility>
@@ -90,6 +91,18 @@ std::vector<Line> split_lines(std::string_view text) {
   return lines;
 }
 
+bool is_audio_only(const Line& variant_line) {
+  const std::optional<std::string_view> codecs = variant_line.find_attribute("CODECS");
+  if (!codecs || variant_line.find_attribute("RESOLUTION")) return false;
+  std::vector<std::string> names;
+  boost::split(names, *codecs, boost::is_any_of(", "), boost::token_compress_on);
+  return std::ranges::all_of(names, [](const std::string& name) {
+    static const std::set<std::string> audio_types{"mp4a", "ac-3", "ec-3", "ac-4",
+                                                   "opus", "flac", "alac"};
+    return audio_types.contains(boost::to_lower_copy(name.substr(0, name.find('.'))));
+  });
+}
+
 // Returns false if `line` does not describe the playlist as a whole.
 bool read_playlist_tag(const Line& line, MediaPlaylist& playlist) {
   if (line.tag == "#EXT-X-MEDIA-SEQUENCE") {
@@ -100,6 +113,10 @@ bool read_playlist_tag(const Line& line, MediaPlaylist& playlist) {
     playlist.part_target = line.parse_duration(line.get_attribute("PART-TARGET"));
   } else if (line.tag == "#EXT-X-SERVER-CONTROL") {
     playlist.can_block_reload = line.find_attribute("CAN-BLOCK-RELOAD") == "YES";
+  } else if (line.tag == "#EXT-X-DISCONTINUITY" || line.tag == "#EXT-X-DATERANGE" ||
+             line.tag.starts_with("#EXT-X-CUE") ||
+             (line.tag == "#EXT-X-DISCONTINUITY-SEQUENCE" && line.value != "0")) {
+    playlist.has_splice = true;
   } else if (line.tag == "#EXT-X-ENDLIST") {
     playlist.has_ended = true;
   } else if (line.tag == "#EXT-X-PRELOAD-HINT" && line.find_attribute("TYPE") == "PART") {
@@ -125,6 +142,7 @@ cmaf::DocumentVersion MediaPlaylist::get_version() const {
 MultivariantPlaylist parse_multivariant_playlist(std::string_view text) {
   MultivariantPlaylist playlist;
   std::vector<HlsVariant> variants;
+  std::vector<HlsVariant> audio_variants;  // Beside a video, these stay on the CDN.
   std::set<std::string> uris;
   const Line* variant_line = nullptr;
   const std::vector<Line> lines = split_lines(text);
@@ -135,8 +153,10 @@ MultivariantPlaylist parse_multivariant_playlist(std::string_view text) {
     if (line.tag == "#EXT-X-STREAM-INF") {
       variant_line = &line;
     } else if (line.tag.empty() && variant_line != nullptr) {
-      variants.push_back({std::string{line.value},
-                          {variant_line->parse_integer(variant_line->get_attribute("BANDWIDTH"))}});
+      const std::string_view bandwidth = variant_line->get_attribute("BANDWIDTH");
+      (is_audio_only(*variant_line) ? audio_variants : variants)
+          .push_back({std::string{line.value},
+                      {variant_line->parse_integer(bandwidth.substr(0, bandwidth.find('.')))}});
       variant_line = nullptr;
     } else if (line.tag == "#EXT-X-MEDIA") {
       const std::string_view type = line.get_attribute("TYPE");
@@ -145,6 +165,7 @@ MultivariantPlaylist parse_multivariant_playlist(std::string_view text) {
       (type == "AUDIO" ? playlist.audio_uris : playlist.subtitle_uris).emplace_back(*uri);
     }
   }
+  if (variants.empty()) variants = std::move(audio_variants);
   std::map<std::string, std::size_t> indices;
   for (HlsVariant& variant : variants) {
     if (!uris.contains(variant.uri))
@@ -184,8 +205,6 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
       range = line.value;
     } else if (line.tag == "#EXT-X-GAP") {
       is_gap = true;
-    } else if (line.tag == "#EXT-X-DISCONTINUITY") {
-      segment.is_discontinuity = true;
     } else if (line.tag == "#EXT-X-MAP") {
       segment.map_index = playlist.maps.size();
       playlist.maps.push_back(

@@ -36,7 +36,6 @@ struct HlsSegment {
   std::vector<HlsResource> parts;
   std::optional<std::size_t> map_index;
   Duration duration{};
-  bool is_discontinuity = false;
 };
 
 struct MediaPlaylist {
@@ -48,6 +47,7 @@ struct MediaPlaylist {
   std::optional<Duration> part_target;
   bool can_block_reload = false;
   bool has_ended = false;
+  bool has_splice = false;  // It has or had a discontinuity or a cue, as for an advertisement.
 
   [[nodiscard]] cmaf::DocumentVersion get_version() const;
 };

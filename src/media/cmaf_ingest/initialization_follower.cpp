@@ -4,25 +4,86 @@ namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration reload_interval = 1s;
+constexpr Duration retry_interval = 200ms;
+constexpr Duration check_timeout = 1s;
+// A just-in-time packager may write the time of each request into the segment.
+constexpr Duration max_timestamp_lifetime = 3s;
+
+// ISO/IEC 14496-12: these boxes start with a version, flags, and two times of 4 or 8 bytes.
+std::string erase_timestamps(std::string content) {
+  for (const std::string_view type : {"mvhd", "tkhd", "mdhd"}) {
+    for (std::size_t offset = content.find(type);
+         offset != std::string::npos && offset + 8 <= content.size();
+         offset = content.find(type, offset + 8)) {
+      content.erase(offset + 8, content[offset + 4] == 0 ? 8 : 16);
+    }
+  }
+  return content;
+}
 
 }  // namespace
 
-InitializationFollower::InitializationFollower(SourceContext& context, DownloadOptions options)
-    : context_{context}, options_{std::move(options)}, name_{options_.url.target} {
-  if (options_.size)
-    name_ = cmaf::format_range_name(name_, options_.offset, options_.offset + *options_.size - 1);
+std::string format_initialization_name(const DownloadOptions& options) {
+  if (!options.size) return options.url.target;
+  return cmaf::format_range_name(options.url.target, options.offset,
+                                 options.offset + *options.size - 1);
 }
 
-bool InitializationFollower::advance_download() {
-  if (!download_ && context_.now >= reload_time_) download_.emplace(context_, options_);
-  if (download_ && download_->poll_completion()) {
-    context_.multiplexer.publish_document({name_, download_->get_body()}, {},
-                                          context_.get_expiry_time(reload_interval));
+InitializationFollower::InitializationFollower(SourceContext& context, RunEvidence& evidence,
+                                               DownloadOptions options)
+    : context_{context},
+      evidence_{evidence},
+      options_{std::move(options)},
+      name_{format_initialization_name(options_)} {}
+
+void InitializationFollower::advance_download() {
+  if (download_ && download_->get_response().has_ended()) {
+    ++reload_count_;
+    handle_response();
     download_.reset();
-    reload_time_ = context_.now + reload_interval;
-    is_published_ = true;
   }
-  return is_published_;
+  if (!download_ && (context_.now >= reload_time_ || reload_count_ < requested_count_))
+    download_.emplace(context_, options_);
+}
+
+InitializationFollower::Check InitializationFollower::start_check() {
+  requested_count_ = reload_count_ + (download_ ? 2 : 1);
+  return {requested_count_, context_.now + check_timeout};
+}
+
+bool InitializationFollower::poll_check(const Check& check) {
+  advance_download();
+  if (context_.has_restarted) return false;
+  if (confirmed_count_ >= check.reload_count) return true;
+  if (reload_count_ < check.reload_count && context_.now < check.deadline) return false;
+  context_.multiplexer.withdraw_document(name_);
+  return true;
+}
+
+void InitializationFollower::handle_response() {
+  const Response& response = download_->get_response();
+  const std::string content{download_->get_body()};
+  if (response.state == ResponseState::failed || content.empty()) {
+    reload_time_ = context_.now + retry_interval;
+    // FFmpeg truncates the file when it starts, and writes it with the first frame.
+    return context_.report_error(options_.url,
+                                 response.error.empty() ? "the file is empty" : response.error);
+  }
+  const std::string* previous = context_.multiplexer.find_document(name_);
+  if (previous != nullptr && *previous != content &&
+      (context_.now - version_time_ > max_timestamp_lifetime ||
+       erase_timestamps(*previous) != erase_timestamps(content))) {
+    context_.has_restarted = true;
+    return;
+  }
+  if (previous == nullptr || *previous != content) version_time_ = context_.now;
+  // The object of a byte range also has the media, so it is as new as the last segment.
+  if (confirmed_count_ == 0 && !options_.size)
+    evidence_.min_modification_time = response.modification_time;
+  confirmed_count_ = reload_count_;
+  reload_time_ = context_.now + reload_interval;
+  context_.multiplexer.publish_document({name_, content}, {},
+                                        context_.get_expiry_time(reload_interval));
 }
 
 }  // namespace fogrelay::cmaf_ingest

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "drivers/posix/clock.h"
-#include "media/cmaf_ingest/hls_parser.h"
+#include "media/cmaf_ingest/hls_follower.h"
 #include "media/cmaf_ingest/representation_follower.h"
 #include "media/cmaf_ingest/source_puller.h"
 
@@ -93,7 +93,7 @@ class Probe {
       context_.now = posix::get_monotonic_time();
       client_.process_events();
     }
-    return download.get_body();
+    return std::string{download.get_body()};
   }
 
   double measure_segment(DownloadOptions options, Duration duration) {
@@ -166,7 +166,8 @@ class Probe {
   }
 
   Ladder read_playlist(const std::string& text) {
-    const MultivariantPlaylist playlist = parse_multivariant_playlist(text);
+    MultivariantPlaylist playlist = parse_multivariant_playlist(text);
+    remove_external_playlists(context_, playlist);
     Ladder ladder;
     if (!playlist.audio_uris.empty()) {
       ladder.grouped_audio_rate = assumed_audio_rate;

@@ -68,17 +68,43 @@ std::optional<Duration> read_duration(pugi::xml_attribute attribute) {
   return clamp_seconds((day_count * 86400) + (values[3] * 3600) + (values[4] * 60) + values[5]);
 }
 
-Duration read_time(pugi::xml_attribute attribute) {
-  if (!attribute) return {};
+const std::regex& get_time_pattern() {
   static const std::regex pattern{
       R"((\d{4})-(\d\d)-(\d\d)T(\d\d):(\d\d):(\d\d\.?\d*)(?:Z|([+-]\d\d):?(\d\d))?)"};
-  const std::vector<double> values = match_numbers(attribute, pattern, "2030-06-30T18:00:00Z");
+  return pattern;
+}
+
+bool is_time(const std::string& text) {
+  return text.size() <= max_time_text_size && std::regex_match(text, get_time_pattern());
+}
+
+Duration read_time(pugi::xml_attribute attribute) {
+  if (!attribute) return {};
+  const std::vector<double> values =
+      match_numbers(attribute, get_time_pattern(), "2030-06-30T18:00:00Z");
   std::tm date{.tm_mday = static_cast<int>(values[2]),
                .tm_mon = static_cast<int>(values[1]) - 1,
                .tm_year = static_cast<int>(values[0]) - 1900};
   const double minute_count =
       ((values[3] - values[6]) * 60) + values[4] - std::copysign(values[7], values[6]);
   return clamp_seconds(static_cast<double>(timegm(&date)) + (minute_count * 60) + values[5]);
+}
+
+// "INF" permits a request at any time, and does not state that a segment is sent in chunks.
+Duration read_availability_offset(pugi::xml_attribute attribute) {
+  return std::isinf(attribute.as_double()) ? 0s : clamp_seconds(attribute.as_double());
+}
+
+// Reads <PREFIX:NAME> as <NAME> for the namespace prefix of the root element.
+void remove_root_prefix(pugi::xml_document& document) {
+  const std::string_view root_name = document.document_element().name();
+  const std::string prefix{root_name.substr(0, root_name.find(':') + 1)};
+  if (prefix.empty()) return;
+  document.find_node([&](pugi::xml_node node) {
+    if (const std::string name = node.name(); name.starts_with(prefix))
+      node.set_name(name.substr(prefix.size()).c_str());
+    return false;
+  });
 }
 
 std::vector<Representation::Run> read_timeline(pugi::xml_node timeline) {
@@ -112,13 +138,13 @@ std::optional<Representation> read_representation(const Levels& levels) {
       .start_number = read_integer(find_attribute(templates, "startNumber"), 1),
       .time_offset = read_integer(find_attribute(templates, "presentationTimeOffset"), 0),
       .availability_offset =
-          clamp_seconds(find_attribute(templates, "availabilityTimeOffset").as_double())};
+          read_availability_offset(find_attribute(templates, "availabilityTimeOffset"))};
   for (const pugi::xml_node node : {levels[2].parent(), levels[2], levels[1], levels[0]}) {
     if (const pugi::xml_node base = node.child("BaseURL")) {
       result.base_urls.emplace_back(
           std::string_view{base.child_value()}.substr(0, 2 * max_object_name_size));
       result.availability_offset +=
-          clamp_seconds(base.attribute("availabilityTimeOffset").as_double());
+          read_availability_offset(base.attribute("availabilityTimeOffset"));
     }
   }
   if (result.timescale == 0 ||
@@ -152,6 +178,7 @@ void read_adaptation_set(pugi::xml_node set, Period& period) {
     const bool is_video = type.starts_with("video");
     if (std::optional<Representation> representation = read_representation(levels)) {
       representation->listed_index = period.videos.size();
+      representation->is_audio = type.starts_with("audio");
       (is_video ? period.videos : period.others).push_back(std::move(*representation));
     } else if (is_video) {
       period.omission_cause = fmt::format(
@@ -180,6 +207,25 @@ std::optional<DashSegment> Representation::find_segment(std::uint64_t time) cons
     number += *run.count;
   }
   return std::nullopt;
+}
+
+std::uint64_t Representation::get_max_duration() const {
+  return runs.empty() ? 0 : std::ranges::max(runs, {}, &Run::duration).duration;
+}
+
+std::optional<DashSegment> Representation::predict_segment(std::uint64_t time) const {
+  if (const auto segment = find_segment(time)) return segment;
+  const std::optional<DashSegment> last = find_latest_segment({});
+  if (!last || time > last->time + (last->duration * 3 / 2)) return std::nullopt;
+  return last->get_successor(get_max_duration());
+}
+
+std::optional<DashSegment> Representation::find_successor(const DashSegment& segment) const {
+  const std::optional<DashSegment> listed = find_segment(segment.time);
+  if (!listed ||
+      expand_template(media_template, listed) != expand_template(media_template, segment))
+    return listed;
+  return predict_segment(listed->time + listed->duration);
 }
 
 std::optional<DashSegment> Representation::find_latest_segment(Duration period_time) const {
@@ -241,12 +287,20 @@ Mpd parse_mpd(std::string_view text) {
   const pugi::xml_parse_result result =
       document.load_buffer(text.data(), text.size(), pugi::parse_default | pugi::parse_trim_pcdata);
   if (!result) throw SourceError{"not an MPD: {} at byte {}", result.description(), result.offset};
+  remove_root_prefix(document);
   const pugi::xml_node root = document.child("MPD");
   if (!root)
     throw SourceError{"not an MPD: the root element is <{}>", document.document_element().name()};
   Mpd mpd{std::string_view{root.attribute("type").value()} == "dynamic",
           read_time(root.attribute("availabilityStartTime")),
           read_time(root.attribute("publishTime"))};
+  for (const pugi::xml_node timing : root.children("UTCTiming")) {
+    // Players ignore an invalid value too.
+    if (std::string_view{timing.attribute("schemeIdUri").value()}.starts_with(
+            "urn:mpeg:dash:utc:direct:") &&
+        is_time(timing.attribute("value").value()))
+      mpd.current_time = read_time(timing.attribute("value"));
+  }
   Duration previous_end{};
   for (const pugi::xml_node element : root.children("Period")) {
     Period period{.id = read_text(element.attribute("id")),

@@ -15,6 +15,10 @@ struct DashSegment {
   std::uint64_t time = 0;
   std::uint64_t duration = 0;
   bool is_listed = false;  // A SegmentTimeline has it. Otherwise it exists once its time has come.
+
+  [[nodiscard]] DashSegment get_successor(std::uint64_t next_duration) const {
+    return {number + 1, time + duration, next_duration};
+  }
 };
 
 struct Representation {
@@ -27,6 +31,7 @@ struct Representation {
 
   std::string id;
   Bitrate bandwidth;
+  bool is_audio = false;
   std::size_t listed_index = 0;         // Among the period's videos, in the MPD's order.
   std::vector<std::string> base_urls;   // Each is relative to the previous one.
   std::string initialization_template;  // Empty if the segments need none.
@@ -39,8 +44,15 @@ struct Representation {
 
   // True if the source sends a segment while it is being encoded.
   [[nodiscard]] bool is_chunked() const { return availability_offset > 0s; }
+  // True if a segment is only known once the MPD lists it.
+  [[nodiscard]] bool has_timeline() const { return runs.empty() || runs.back().count; }
+  [[nodiscard]] std::uint64_t get_max_duration() const;  // Of a segment.
   // The first segment whose middle is after `time`.
   [[nodiscard]] std::optional<DashSegment> find_segment(std::uint64_t time) const;
+  // The same, or the segment that is expected after the timeline's end, if `time` is its start.
+  [[nodiscard]] std::optional<DashSegment> predict_segment(std::uint64_t time) const;
+  // `segment` may be a prediction. Returns nullopt until the timeline has confirmed or refuted it.
+  [[nodiscard]] std::optional<DashSegment> find_successor(const DashSegment& segment) const;
   // The last listed segment, or the last one that is available at `period_time`.
   [[nodiscard]] std::optional<DashSegment> find_latest_segment(Duration period_time) const;
   [[nodiscard]] Duration to_duration(std::uint64_t tick_count) const;
@@ -63,9 +75,10 @@ struct Period {
 
 struct Mpd {
   bool is_dynamic = false;
-  Duration availability_start_time{};  // These two are since the Unix epoch.
+  Duration availability_start_time{};  // These three are since the Unix epoch.
   Duration publish_time{};
-  std::vector<Period> periods;  // Each has a video or an omission_cause.
+  std::optional<Duration> current_time;  // Of a UTCTiming element that states it.
+  std::vector<Period> periods;           // Each has a video or an omission_cause.
 
   [[nodiscard]] const Period* find_last_video_period() const;
 };

@@ -1,14 +1,15 @@
 #include "media/cmaf_ingest/playlist_follower.h"
 
+#include <ranges>
 #include <utility>
+
+#include "base/map_lookup.h"
 
 namespace fogrelay::cmaf_ingest {
 namespace {
 
-// An older version may come from a cache. One that stays older is from a restarted packager.
-constexpr Duration restart_timeout = 2s;
-constexpr Duration refusal_timeout = 1500ms;  // Then a listed object is left to the CDN.
-constexpr std::uint64_t max_lag_segment_count = 4;
+constexpr Duration refusal_timeout = 2s;
+constexpr Duration download_poll_interval = 200ms;
 
 // That of the previous segment, while the segment at `sequence` is incomplete.
 Duration estimate_duration(const MediaPlaylist& playlist, std::uint64_t sequence) {
@@ -20,6 +21,9 @@ Duration estimate_duration(const MediaPlaylist& playlist, std::uint64_t sequence
 }  // namespace
 
 void PlaylistFollower::advance_downloads() {
+  if (playlist_download_ && playlist_download_->get_response().status != 0 &&
+      playlist_download_->get_response().status / 100 != 4)
+    response_time_ = context_.now;
   if (playlist_download_ && playlist_download_->poll_completion()) {
     const std::unique_ptr<Download> download = std::move(playlist_download_);
     const Duration interval =
@@ -31,46 +35,64 @@ void PlaylistFollower::advance_downloads() {
       context_.report_error(url_, error.what());
     }
   }
+  if (regression_check_.poll_restart()) {
+    // Viewers have no part of a withheld playlist, so they need no further reset.
+    context_.has_restarted |= !is_withheld_;
+    playlist_.reset();
+    playlist_download_.reset();
+    reload_time_ = context_.now;
+  }
+  if (context_.has_restarted) return;
   if (!playlist_download_ && context_.now >= reload_time_) reload_playlist();
+  late_downloads_.remove_if([](const std::shared_ptr<MediaDownload>& download) {
+    download->advance_download(download_poll_interval);
+    download->publish_bytes();
+    return download->is_done();
+  });
   while (!tasks_.empty() && advance_task(tasks_.front())) {
     download_.reset();
     tasks_.pop_front();
   }
   if (initialization_) initialization_->advance_download();
   compositions_.remove_if(std::bind_front(&PlaylistFollower::advance_composition, this));
+  if (playlist_ && !is_subtitles_)
+    context_.check_progress(url_, "the playlist", version_time_, playlist_->target_duration);
+}
+
+bool PlaylistFollower::is_refused() const {
+  return context_.now - response_time_ > refusal_timeout;
 }
 
 void PlaylistFollower::reload_playlist() {
   DownloadOptions options{url_};
-  // A restarted packager refuses or blocks a request for a part that is far ahead.
-  if (playlist_ && playlist_->can_block_reload && !playlist_->has_ended &&
-      context_.now == version_time_) {
+  // A restarted packager refuses or blocks a request for a part that is far ahead, so a retry has
+  // no directive. A cache may answer that with an older version, so the next reload has one again.
+  if (playlist_ && playlist_->can_block_reload && !playlist_->has_ended && !is_unchanged_) {
     const cmaf::DocumentVersion version = playlist_->get_version();
     options.first_query = fmt::format("_HLS_msn={}", version.sequence);
     if (playlist_->part_target)
       options.first_query += fmt::format("&_HLS_part={}", version.part_count);
-    options.creation_timeout = playlist_->part_target.value_or(playlist_->target_duration);
+    options.blocking_timeout = playlist_->part_target.value_or(playlist_->target_duration);
   }
   playlist_download_ = std::make_unique<Download>(context_, std::move(options));
 }
 
-void PlaylistFollower::handle_playlist(const std::string& text) {
-  if (playlist_ && text == text_) {
-    confirmation_time_ = context_.now;
+void PlaylistFollower::handle_playlist(std::string_view text) {
+  is_unchanged_ = playlist_ && text == text_;
+  if (is_unchanged_) {
+    regression_check_.handle_newest_manifest();
     // While tasks remain, viewers have an earlier version.
-    if (tasks_.empty() || tasks_.front().is_hint)
-      context_.multiplexer.set_expiry_time(name_, get_expiry_time());
+    if (tasks_.empty()) context_.multiplexer.set_expiry_time(name_, get_expiry_time());
+    if (!playlist_->has_ended) return;
   }
-  if (playlist_ && text == text_ && !playlist_->has_ended) return;
   MediaPlaylist playlist = parse_media_playlist(text);
   const cmaf::DocumentVersion version = playlist.get_version();
   if (playlist.has_ended && (!playlist_ || playlist_->has_ended))
     throw SourceError{"the stream is not live: the playlist has #EXT-X-ENDLIST"};
-  if (playlist_ && version < playlist_->get_version()) {
-    context_.has_restarted |=
-        context_.now - confirmation_time_ > restart_timeout + playlist.part_target.value_or(0s);
-    return;
-  }
+  if (playlist_ && version < playlist_->get_version()) return handle_older_playlist(playlist);
+  regression_check_.handle_newest_manifest();
+  const bool has_advanced = !playlist_ || version > playlist_->get_version();
+  is_withheld_ &= !has_advanced;
   update_position(playlist);
   while (position_.sequence <= version.sequence) {
     const HlsSegment& segment = playlist.segments[position_.sequence - playlist.first_sequence];
@@ -79,54 +101,88 @@ void PlaylistFollower::handle_playlist(const std::string& text) {
     position_ = {position_.sequence + 1};
   }
   if (!tasks_.empty() && tasks_.back().kind == TaskKind::playlist) tasks_.pop_back();
-  tasks_.push_back({.kind = TaskKind::playlist,
-                    .sequence = version.sequence,
-                    .playlist = {name_, text, version}});
-  if (hint_ != playlist.hinted_part) confirm_hint({});
-  if (position_.sequence == version.sequence) add_hint_task(playlist);
-  if (playlist.can_block_reload && (!playlist_ || version > playlist_->get_version()))
-    reload_time_ = context_.now;
+  if (!is_withheld_) {
+    tasks_.push_back({.kind = TaskKind::playlist,
+                      .sequence = version.sequence,
+                      .playlist = {name_, std::string{text}, version}});
+  }
+  announce_hint(playlist);
+  if (playlist.can_block_reload && has_advanced) reload_time_ = context_.now;
+  if (has_advanced) version_time_ = context_.now;
+  context_.manifest_positions[url_.get_path()] = version;
   text_ = text;
   playlist_ = std::move(playlist);
-  version_time_ = confirmation_time_ = context_.now;
 }
 
-// Moves to the live edge at the start, and after an outage.
+void PlaylistFollower::handle_older_playlist(const MediaPlaylist& playlist) {
+  OlderManifest manifest{playlist_->get_version().sequence - playlist.get_version().sequence,
+                         playlist.target_duration};
+  for (const HlsSegment& segment : std::views::reverse(playlist.segments)) {
+    if (segment.parts.empty() && !segment.resource) continue;
+    const bool has_part_files = !segment.parts.empty() && !segment.parts.back().size;
+    const std::optional<HlsResource> last =
+        has_part_files ? segment.parts.back() : segment.resource;
+    if (!last) continue;
+    if (const HttpUrl url = context_.resolve_any_url(url_, last->uri); !context_.is_external(url))
+      manifest.last_url = url;
+    break;
+  }
+  regression_check_.handle_older_manifest(manifest);
+}
+
+// Chooses the first segment at the start, and after an outage.
 void PlaylistFollower::update_position(const MediaPlaylist& playlist) {
   const cmaf::DocumentVersion version = playlist.get_version();
+  if (!playlist_) {
+    const cmaf::DocumentVersion* previous =
+        find_value(context_.manifest_positions, url_.get_path());
+    return set_position(
+        playlist, context_.choose_start_position(previous != nullptr && version >= *previous));
+  }
   const std::uint64_t oldest_sequence =
       tasks_.empty() ? position_.sequence : tasks_.front().sequence;
-  if (playlist_ && position_.sequence >= playlist.first_sequence &&
-      oldest_sequence + max_lag_segment_count >= version.sequence)
-    return;
+  if (context_.is_pushed) {  // Each upload is stored, however late.
+    if (position_.sequence < playlist.first_sequence) position_ = {playlist.first_sequence};
+  } else if (position_.sequence < playlist.first_sequence ||
+             oldest_sequence + max_lag_segment_count < version.sequence) {
+    set_position(playlist, StartPosition::live_edge);
+  }
+}
+
+void PlaylistFollower::set_position(const MediaPlaylist& playlist, StartPosition position) {
   download_.reset();
   for (const Task& task : std::exchange(tasks_, {}))
     context_.multiplexer.cancel_object(task.url.target);
-  hint_.reset();
   map_.reset();
+  started_sequence_.reset();
+  is_withheld_ = position == StartPosition::next_segment;
+  const cmaf::DocumentVersion version = playlist.get_version();
+  const std::uint64_t complete_count = version.sequence - playlist.first_sequence;
   position_ = {version.sequence};
-  if (version.part_count > 0) {
+  if (position == StartPosition::backlog) {
+    min_required_sequence_ = context_.run_index == 0 ? version.sequence : 0;
+    position_.sequence -= std::min<std::uint64_t>(
+        complete_count, 1 + (context_.get_backlog_duration() / playlist.target_duration));
+  } else if (version.part_count > 0) {
     ++position_.sequence;  // The earlier parts would arrive as a burst, and delay the live ones.
-  } else if (!playlist.part_target && version.sequence > playlist.first_sequence) {
+  } else if (!playlist.part_target && complete_count > 0 && !is_withheld_) {
     --position_.sequence;
   }
+  if (position_.sequence >= version.sequence)
+    add_initialization_task(playlist, playlist.segments.back());
 }
 
 void PlaylistFollower::add_segment_tasks(const MediaPlaylist& playlist, const HlsSegment& segment) {
   if (position_.part_index == 0 && (segment.resource || !segment.parts.empty()))
     add_initialization_task(playlist, segment);
   for (; position_.part_index < segment.parts.size(); ++position_.part_index) {
-    const HlsResource& part = segment.parts[position_.part_index];
-    if (!confirm_hint(part)) add_media_task(TaskKind::part, playlist, part);
+    add_media_task(TaskKind::part, playlist, segment.parts[position_.part_index]);
   }
   if (!segment.resource) return;
   const HlsResource& resource = *segment.resource;
-  if (segment.parts.empty()) {
-    confirm_hint({});
-    add_media_task(TaskKind::segment, playlist, resource);
-  } else if (const HlsResource& last = segment.parts.back(); last.uri != resource.uri) {
+  if (!segment.parts.empty() && segment.parts.back().uri != resource.uri) {
     add_media_task(TaskKind::composition, playlist, resource);
-  } else if (last.size) {
+  } else if (segment.parts.empty() || segment.parts.back().size) {
     add_media_task(TaskKind::segment, playlist, resource);
   }
 }
@@ -135,61 +191,51 @@ void PlaylistFollower::add_initialization_task(const MediaPlaylist& playlist,
                                                const HlsSegment& segment) {
   if (!segment.map_index) return;
   const HlsResource& map = playlist.maps[*segment.map_index];
-  if (map == map_ && !segment.is_discontinuity) return;
+  if (map == map_) return;
   if (const HttpUrl url = context_.resolve_any_url(url_, map.uri); !context_.is_external(url))
     tasks_.push_back({TaskKind::initialization, url, map, position_.sequence});
   map_ = map;
 }
 
-void PlaylistFollower::add_hint_task(const MediaPlaylist& playlist) {
-  if (!playlist.hinted_part || hint_) return;
-  const HlsResource& hint = *playlist.hinted_part;
-  const HttpUrl url = context_.resolve_any_url(url_, hint.uri);
-  if (context_.is_external(url)) return;
-  const bool has_range_parts =
-      std::ranges::any_of(playlist.segments, [](const HlsSegment& segment) {
-        return !segment.parts.empty() && segment.parts.back().size;
-      });
-  // A byte range is requested once a playlist states its end.
-  if (has_range_parts || hint.offset > 0 || hint.size) {
-    return context_.multiplexer.announce_object(url.target, destination_);
+// A part is requested only once it is listed. Until then, a server may have an unfinished file
+// under its name, or that of a previous run.
+void PlaylistFollower::announce_hint(const MediaPlaylist& playlist) {
+  std::string name;
+  if (playlist.hinted_part && position_.sequence == playlist.get_version().sequence) {
+    const HttpUrl url = context_.resolve_any_url(url_, playlist.hinted_part->uri);
+    if (!context_.is_external(url)) name = url.target;
   }
-  add_media_task(TaskKind::part, playlist, hint);
-  tasks_.back().is_hint = true;
-  hint_ = hint;
+  if (!name.empty()) context_.multiplexer.announce_object(name, destination_);
+  // A task has cleared hinted_name_ if the playlist lists that part.
+  if (hinted_name_ != name && hinted_name_ != range_object_name_)
+    context_.multiplexer.cancel_object(hinted_name_);
+  const auto has_name = [&](const Task& task) { return task.url.target == name; };
+  hinted_name_ = std::ranges::any_of(tasks_, has_name) ? "" : name;
 }
 
 void PlaylistFollower::add_media_task(TaskKind kind, const MediaPlaylist& playlist,
                                       const HlsResource& resource) {
   if (resource.is_gap) return;
-  Task task{kind, context_.resolve_any_url(url_, resource.uri), resource, position_.sequence};
-  // Normally the first part starts the segment. It cannot if it was hinted before the previous
-  // segment ended.
-  if (std::exchange(started_sequence_, position_.sequence) != position_.sequence) {
-    // Renditions have equal sequence numbers, but a playlist need not state any time.
-    task.segment_start = {std::chrono::seconds{position_.sequence % (1ULL << 40)},
-                          estimate_duration(playlist, position_.sequence),
-                          playlist.part_target.value_or(playlist.target_duration)};
-  }
+  // Renditions have equal sequence numbers, but a playlist need not state any time.
+  Task task{kind,
+            context_.resolve_any_url(url_, resource.uri),
+            resource,
+            position_.sequence,
+            {std::chrono::seconds{position_.sequence % (1ULL << 40)},
+             estimate_duration(playlist, position_.sequence),
+             playlist.part_target.value_or(playlist.target_duration)}};
   if (context_.is_external(task.url)) {
     task.kind = TaskKind::external;
+    task.is_in_break = playlist.has_splice ||
+                       std::ranges::any_of(playlist.segments, [&](const HlsSegment& segment) {
+                         return segment.resource && !context_.is_external(context_.resolve_any_url(
+                                                        url_, segment.resource->uri));
+                       });
   } else {
     context_.multiplexer.announce_object(task.url.target, destination_);
   }
+  if (task.url.target == hinted_name_) hinted_name_.clear();
   tasks_.push_back(std::move(task));
-}
-
-bool PlaylistFollower::confirm_hint(const HlsResource& resource) {
-  const bool is_confirmed = std::exchange(hint_, std::nullopt) == resource;
-  const auto task = std::ranges::find_if(tasks_, &Task::is_hint);
-  if (task == tasks_.end()) return is_confirmed;
-  task->is_hint = false;
-  if (is_confirmed) return true;
-  if (task == tasks_.begin()) download_.reset();
-  if (task->segment_start) started_sequence_.reset();
-  context_.multiplexer.cancel_object(task->url.target);
-  tasks_.erase(task);
-  return false;
 }
 
 bool PlaylistFollower::advance_task(Task& task) {
@@ -199,64 +245,68 @@ bool PlaylistFollower::advance_task(Task& task) {
     return true;
   }
   if (task.kind == TaskKind::external) {
-    if (task.segment_start)
-      context_.skip_segment(destination_, *task.segment_start, describe_external_url(task.url));
+    if (std::exchange(started_sequence_, task.sequence) != task.sequence)
+      context_.skip_segment(destination_, task.segment_start, describe_external_url(task.url),
+                            task.is_in_break);
     return true;
   }
   if (task.kind == TaskKind::initialization) {
-    if (!std::exchange(task.has_started, true)) follow_initialization(task);
-    return initialization_ && initialization_->advance_download();
+    follow_initialization(task);
+    initialization_->advance_download();
+    return initialization_->has_response();
   }
-  if (!download_) {
-    DownloadOptions options{task.url, task.resource.offset, task.resource.size, max_segment_size};
-    if (task.is_hint && playlist_) options.creation_timeout = playlist_->target_duration;
-    if (task.kind == TaskKind::segment || task.kind == TaskKind::part) {
-      options.handle_bytes = std::bind_front(&PlaylistFollower::handle_media_bytes, this);
-    }
-    download_ = std::make_unique<Download>(context_, std::move(options));
-  }
+  if (std::exchange(parts_sequence_, task.sequence) != task.sequence) parts_.clear();
   if (task.kind == TaskKind::composition) {  // The next part does not wait for it.
-    compositions_.push_back({task, std::exchange(parts_, {}), std::move(download_)});
+    compositions_.push_back({task, std::exchange(parts_, {}),
+                             std::make_unique<Download>(
+                                 context_, DownloadOptions{task.url, task.resource.offset,
+                                                           task.resource.size, max_segment_size})});
     return true;
   }
-  if (!download_->poll_completion()) {
-    if (task.is_hint || download_->get_refusal_duration() < refusal_timeout) return false;
-    multiplexer.cancel_object(task.url.target);
-  } else if (!task.resource.size) {
-    multiplexer.end_object(task.url.target, download_->get_end_offset());
-  } else if (task.url.target != range_object_name_) {
+  if (!download_) start_download(task);
+  download_->advance_download(download_poll_interval);
+  download_->publish_bytes();
+  if (download_->is_blocking()) return false;
+  if (!download_->is_done()) late_downloads_.push_back(download_);
+  if (task.resource.size && task.url.target != range_object_name_)
     multiplexer.cancel_object(std::exchange(range_object_name_, task.url.target));
-  }
   return true;
 }
 
-void PlaylistFollower::handle_media_bytes(std::uint64_t offset, ByteView bytes) {
-  Task& task = tasks_.front();
-  if (const auto start = std::exchange(task.segment_start, std::nullopt)) {
-    context_.multiplexer.start_segment(destination_, *start);
-    context_.multiplexer.start_range(task.url.target, offset);
-    parts_.clear();
-    if (initialization_) initialization_->request_reload();
-  }
-  context_.multiplexer.add_bytes(task.url.target, offset, bytes);
-  if (task.kind != TaskKind::part) return;
-  if (offset == task.resource.offset) {
-    std::erase_if(parts_, [&](const CarriedPart& part) {  // That of a failed request.
-      return part.name == task.url.target && part.offset == offset;
-    });
-    parts_.push_back({task.url.target, offset});
-  }
-  parts_.back().bytes += to_string_view(bytes);
+void PlaylistFollower::start_download(const Task& task) {
+  const bool starts_segment = started_sequence_ != task.sequence;
+  download_ = std::make_shared<MediaDownload>(
+      context_, evidence_,
+      MediaOptions{
+          .download = {task.url, task.resource.offset, task.resource.size, max_segment_size},
+          .schedule = {.is_listed = true},
+          .destination = destination_,
+          .initialization = starts_segment ? initialization_ : nullptr,
+          .is_optional = task.sequence < min_required_sequence_,
+          .handle_start = [this, task] { start_segment(task); }});
+  if (task.kind == TaskKind::part) parts_.push_back(download_);
+}
+
+// A segment that arrives after its successor is no point to join or switch at.
+void PlaylistFollower::start_segment(const Task& task) {
+  if (started_sequence_ >= task.sequence) return;
+  started_sequence_ = task.sequence;
+  context_.multiplexer.start_segment(destination_, task.segment_start);
+  context_.multiplexer.start_range(task.url.target, task.resource.offset);
 }
 
 // The previous initialization segment is still repeated, for players that are behind.
 void PlaylistFollower::follow_initialization(const Task& task) {
+  DownloadOptions options{task.url, task.resource.offset, task.resource.size};
+  const std::string name = format_initialization_name(options);
   const std::string previous_name = initialization_ ? initialization_->get_name() : "";
-  initialization_.emplace(context_,
-                          DownloadOptions{task.url, task.resource.offset, task.resource.size});
-  if (initialization_->get_name() == previous_name) return;
+  if (name == previous_name) return;
+  initialization_ =
+      std::make_shared<InitializationFollower>(context_, evidence_, std::move(options));
   context_.multiplexer.set_expiry_time(previous_name, infinite_future);
-  context_.multiplexer.remove_document(std::exchange(previous_initialization_name_, previous_name));
+  if (previous_initialization_name_ != name)
+    context_.multiplexer.remove_document(previous_initialization_name_);
+  previous_initialization_name_ = previous_name;
 }
 
 // The source may block a reload until it has the next part or segment.
@@ -266,14 +316,22 @@ TimePoint PlaylistFollower::get_expiry_time() const {
 }
 
 bool PlaylistFollower::advance_composition(Composition& composition) {
-  const auto& [task, parts, download] = composition;
+  const auto& [task, part_downloads, download] = composition;
   const bool is_complete = download->poll_completion();
-  if (!is_complete && task.sequence + max_lag_segment_count >= position_.sequence) return false;
+  const std::uint64_t current_sequence =
+      tasks_.empty() ? position_.sequence : tasks_.front().sequence;
+  if (!is_complete && task.sequence + max_lag_segment_count >= current_sequence) return false;
+  std::vector<CarriedPart> parts;
+  for (const std::shared_ptr<MediaDownload>& part : part_downloads) {
+    const DownloadOptions& options = part->get_download().get_options();
+    if (part->is_complete())
+      parts.push_back({options.url.target, options.offset, part->get_download().get_body()});
+  }
   if (is_complete &&
       compose_segment(context_.multiplexer, task.url.target, task.resource.offset,
                       download->get_body(), parts) &&
       !task.resource.size) {
-    context_.multiplexer.end_object(task.url.target, download->get_end_offset());
+    context_.multiplexer.end_object(task.url.target, download->get_body().size());
   } else {
     context_.multiplexer.cancel_object(task.url.target);
   }

@@ -4,7 +4,8 @@
 #include <list>
 
 #include "media/cmaf_ingest/hls_parser.h"
-#include "media/cmaf_ingest/initialization_follower.h"
+#include "media/cmaf_ingest/media_download.h"
+#include "media/cmaf_ingest/regression_check.h"
 #include "media/cmaf_ingest/segment_composer.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -12,13 +13,17 @@ namespace fogrelay::cmaf_ingest {
 class PlaylistFollower {
  public:
   // `context` must outlive *this. Viewers request the playlist as `name`.
-  PlaylistFollower(SourceContext& context, HttpUrl url, std::string name, Destination destination)
+  PlaylistFollower(SourceContext& context, HttpUrl url, std::string name, Destination destination,
+                   bool is_subtitles)
       : context_{context},
         url_{std::move(url)},
         name_{std::move(name)},
-        destination_{std::move(destination)} {}
+        destination_{std::move(destination)},
+        is_subtitles_{is_subtitles} {}
 
   void advance_downloads();
+  // The source answers each reload with a status of 400 to 499, as for an expired session.
+  [[nodiscard]] bool is_refused() const;
 
  private:
   enum class TaskKind : std::uint8_t {
@@ -34,10 +39,9 @@ class PlaylistFollower {
     HttpUrl url;
     HlsResource resource;
     std::uint64_t sequence = 0;
-    std::optional<SegmentStart> segment_start;
-    bool is_hint = false;  // No playlist has listed the part yet.
+    SegmentStart segment_start;
+    bool is_in_break = false;  // Only for an external segment.
     cmaf::Document playlist;
-    bool has_started = false;  // Only for an initialization segment.
   };
   // The next segment or part that has no task.
   struct Position {
@@ -46,21 +50,22 @@ class PlaylistFollower {
   };
   struct Composition {
     Task task;
-    std::vector<CarriedPart> parts;
+    std::vector<std::shared_ptr<MediaDownload>> parts;
     std::unique_ptr<Download> download;
   };
 
   void reload_playlist();
-  void handle_playlist(const std::string& text);
+  void handle_playlist(std::string_view text);
+  void handle_older_playlist(const MediaPlaylist& playlist);
   void update_position(const MediaPlaylist& playlist);
+  void set_position(const MediaPlaylist& playlist, StartPosition position);
   void add_segment_tasks(const MediaPlaylist& playlist, const HlsSegment& segment);
   void add_initialization_task(const MediaPlaylist& playlist, const HlsSegment& segment);
-  void add_hint_task(const MediaPlaylist& playlist);
+  void announce_hint(const MediaPlaylist& playlist);
   void add_media_task(TaskKind kind, const MediaPlaylist& playlist, const HlsResource& resource);
-  // Returns true if `resource` is the hinted part. Otherwise, withdraws the hint.
-  bool confirm_hint(const HlsResource& resource);
   [[nodiscard]] bool advance_task(Task& task);  // Returns true once it is done.
-  void handle_media_bytes(std::uint64_t offset, ByteView bytes);
+  void start_download(const Task& task);
+  void start_segment(const Task& task);
   void follow_initialization(const Task& task);
   [[nodiscard]] TimePoint get_expiry_time() const;
   [[nodiscard]] bool advance_composition(Composition& composition);
@@ -69,24 +74,32 @@ class PlaylistFollower {
   HttpUrl url_;
   std::string name_;
   Destination destination_;
+  bool is_subtitles_;
 
   std::unique_ptr<Download> playlist_download_;
   TimePoint reload_time_;
   std::string text_;  // These three are of the newest version.
   std::optional<MediaPlaylist> playlist_;
-  TimePoint version_time_;
-  TimePoint confirmation_time_;  // When the source last sent that version.
+  TimePoint version_time_ = context_.now;
+  TimePoint response_time_ = context_.now;  // Of the last response that was no refusal.
+  bool is_unchanged_ = false;               // The last response repeated the newest version.
+  bool is_withheld_ = false;                // The newest version may be the previous run's.
+  RegressionCheck regression_check_{context_};
 
   Position position_;
   std::optional<HlsResource> map_;
-  std::optional<InitializationFollower> initialization_;
+  RunEvidence evidence_;
+  std::shared_ptr<InitializationFollower> initialization_;
   std::string previous_initialization_name_;
-  std::optional<HlsResource> hint_;                // At position_.
-  std::optional<std::uint64_t> started_sequence_;  // Of the last task with a segment_start.
+  std::string hinted_name_;
+  std::uint64_t min_required_sequence_ = 0;        // Earlier segments precede the origin's start.
+  std::optional<std::uint64_t> started_sequence_;  // Of the last published segment.
   std::deque<Task> tasks_;
-  std::unique_ptr<Download> download_;  // Of tasks_.front().
-  std::vector<CarriedPart> parts_;      // Of the current segment.
-  std::string range_object_name_;       // Of the last byte range.
+  std::shared_ptr<MediaDownload> download_;                   // Of tasks_.front().
+  std::list<std::shared_ptr<MediaDownload>> late_downloads_;  // No task waits for these.
+  std::vector<std::shared_ptr<MediaDownload>> parts_;         // Of the segment parts_sequence_.
+  std::uint64_t parts_sequence_ = 0;
+  std::string range_object_name_;  // Of the last byte range.
   std::list<Composition> compositions_;
 };
 

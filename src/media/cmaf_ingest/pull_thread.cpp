@@ -25,8 +25,9 @@ PullStatus PullThread::get_status() const {
 
 void PullThread::pull_source(const std::stop_token& stop_token) {
   http_client::PolledRequester& client = *options_.requester;
-  SourcePuller puller{client, options_.url, options_.tracks, handle_input_,
-                      posix::get_monotonic_time()};
+  SourcePuller puller{client,          options_.url,
+                      options_.tracks, options_.is_pushed,
+                      handle_input_,   posix::get_monotonic_time()};
   bool was_active = false;
   while (!stop_token.stop_requested()) {
     client.wait_for_events(poll_interval);

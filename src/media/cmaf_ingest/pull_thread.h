@@ -12,6 +12,7 @@ struct PullOptions {
   HttpUrl url;
   std::vector<PulledTrack> tracks;
   std::unique_ptr<http_client::PolledRequester> requester;
+  bool is_pushed = false;                  // `requester` is a PushReceiver.
   std::function<bool()> is_origin_active;  // Thread-safe.
 };
 

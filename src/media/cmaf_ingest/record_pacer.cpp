@@ -32,13 +32,28 @@ void RecordPacer::add_record(TimePoint now, Bytes record, bool is_video) {
   queue_.push_back({std::move(record), {.has_video = is_video}});
 }
 
+void RecordPacer::add_end_record(Bytes record) {
+  const auto get_object_id = [](ByteView bytes) {
+    return read_object_record(bytes).value().object_id;
+  };
+  const ObjectId id = get_object_id(record);
+  const auto predecessor = std::find_if(queue_.rbegin(), queue_.rend(), [&](const Entry& entry) {
+    return entry.fields.is_random_access || entry.fields.is_discontinuity ||
+           get_object_id(entry.record) == id;
+  });
+  queued_size_ += record.size();
+  queue_.insert(predecessor.base(), {std::move(record), {.has_video = false}});
+}
+
 void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
   update_rate(now);
   if (segments_.size() == measured_segment_count) segments_.pop_front();
   segments_.push_back({.duration = start.duration});
   delivery_interval_ = start.delivery_interval;
-  const bool is_late = static_cast<double>(queued_size_) >
-                       bucket_.get_rate() * to_seconds(std::max(max_backlog, start.duration));
+  const bool is_late =
+      static_cast<double>(queued_size_) >
+      bucket_.get_rate() *
+          to_seconds(std::max({max_backlog, start.duration, start.delivery_interval}));
   if (is_late) {
     discarded_size_ += std::exchange(queued_size_, 0);
     for (const Entry& entry : std::exchange(queue_, {}))

@@ -25,6 +25,9 @@ class RecordPacer {
   RecordPacer(Bitrate declared_rate, InputHandler handle_input);
 
   void add_record(TimePoint now, Bytes record, bool is_video);
+  // Adds a record that only ends an object. It follows the object's bytes and the last segment
+  // start, but overtakes other records, because a player cannot use the object before it.
+  void add_end_record(Bytes record);
   // Adds a random access point. Marks the queue as late instead of delaying the segment by seconds.
   void start_segment(TimePoint now, const SegmentStart& start);
   void restart_source(TimePoint now);

@@ -2,15 +2,21 @@
 
 #include <utility>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::cmaf_ingest {
 namespace {
 
 // A player requests a segment by its own clock, so it must be announced before the source has it.
 constexpr std::size_t announced_segment_count = 3;
-constexpr std::uint64_t max_lag_segment_count = 2;
-constexpr Duration max_lag = 4s;
+constexpr std::size_t max_pulled_absent_count = 8;
+constexpr std::size_t max_pushed_absent_count = 128;
 constexpr Duration period_end_tolerance = 50ms;
 constexpr Duration clock_tolerance = 2s;
+constexpr Duration max_lead = 10s;
+constexpr Duration min_write_pause = 500ms;  // After it, a file has probably stopped growing.
+constexpr Duration creation_poll_interval = 25ms;
+constexpr Duration overdue_poll_interval = 200ms;
 
 }  // namespace
 
@@ -40,36 +46,56 @@ void RepresentationFollower::update_representation(const Representation& represe
   base_url_ = resolve_base_url(context_, representation);
   representation_ = representation;
   timing_ = timing;
-  const std::optional<DashSegment> latest = representation.find_latest_segment(get_period_time());
-  if (std::exchange(starts_at_live_edge_, false) && latest) {
-    // The first chunks of a segment in progress would arrive as a burst, and delay the live ones.
-    const std::uint64_t end_time = latest->time + latest->duration;
-    next_time_ = representation.is_chunked() || !is_in_period(end_time) ? end_time : latest->time;
-  }
-  if (!is_in_period(next_time_)) return;
-  if (!initialization_ && !representation.initialization_template.empty()) {
-    HttpUrl url = context_.resolve_any_url(
-        base_url_, representation.expand_template(representation.initialization_template, {}));
-    if (!context_.is_external(url))
-      initialization_.emplace(context_, DownloadOptions{std::move(url)});
-  }
-  announce_segments();
+  if (start_position_) choose_first_segment();
+  update_next_segments();
+  if (initialization_ || representation.initialization_template.empty() ||
+      !is_in_period(next_ ? next_->time : first_time_))
+    return;
+  HttpUrl url = context_.resolve_any_url(
+      base_url_, representation.expand_template(representation.initialization_template, {}));
+  if (context_.is_external(url)) return;
+  initialization_ = std::make_shared<InitializationFollower>(context_, evidence_,
+                                                             DownloadOptions{std::move(url)});
 }
 
 void RepresentationFollower::advance_downloads() {
-  if (!is_in_period(next_time_)) return finish_period();
-  if (initialization_ && !initialization_->advance_download()) return;
-  if (download_ && download_->poll_completion()) {
-    context_.multiplexer.end_object(segment_name_,
-                                    std::exchange(download_, nullptr)->get_end_offset());
-    next_time_ = segment_.time + segment_.duration;
-    follows_download_ = true;
-    announce_segments();
+  const bool has_ended = !is_in_period(next_ ? next_->time : first_time_);
+  if (has_ended && entries_.empty()) return finish_period();
+  if (initialization_) initialization_->advance_download();
+  // The initialization segment's modification time identifies the files of the run.
+  if (initialization_ && !initialization_->has_response()) return;
+  bool has_absent_entry = false;
+  for (auto& [time, entry] : entries_) {
+    if (!is_in_period(time + entry.segment.duration) &&
+        get_period_time() >= get_end_time(entry.segment) + lag_ + clock_tolerance) {
+      entry.download->mark_finished();  // No successor will show it.
+    }
+    entry.download->advance_download(get_poll_interval(entry, !has_absent_entry));
+    has_absent_entry |= !newest_ || time > newest_->time;
   }
-  probe_live_edge();
-  if (download_) return;
-  if (const auto segment = predict_segment(); segment && is_request_due(*segment))
-    start_download(*segment);
+  observe_downloads();
+  for (auto& [time, entry] : entries_) {
+    entry.download->publish_bytes();
+    if (entry.download->is_blocking()) break;
+  }
+  observe_stream_end();
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.download->is_done(); });
+  start_downloads();
+  if (get_period_time() < 0s) progress_time_ = context_.now;
+  if (!has_ended && (!destination_.empty() || representation_.is_audio)) {
+    context_.check_progress(
+        context_.manifest_url, fmt::format("Representation \"{}\"", representation_.id),
+        progress_time_, representation_.to_duration(representation_.get_max_duration()));
+  }
+}
+
+Duration RepresentationFollower::get_end_time(const DashSegment& segment) const {
+  return representation_.to_period_time(segment.time + segment.duration);
+}
+
+Duration RepresentationFollower::get_availability_time(const DashSegment& segment) const {
+  return get_end_time(segment) - std::min(representation_.availability_offset,
+                                          representation_.to_duration(segment.duration));
 }
 
 HttpUrl RepresentationFollower::get_url(const DashSegment& segment) const {
@@ -82,32 +108,97 @@ bool RepresentationFollower::is_in_period(std::uint64_t time) const {
          representation_.to_period_time(time) + period_end_tolerance < *timing_.duration;
 }
 
-std::optional<DashSegment> RepresentationFollower::predict_segment() const {
-  if (const auto segment = representation_.find_segment(next_time_)) return segment;
-  const std::optional<DashSegment> last = representation_.find_latest_segment(get_period_time());
-  if (!last || next_time_ > last->time + (last->duration * 3 / 2)) return std::nullopt;
-  return DashSegment{last->number + 1, last->time + last->duration, last->duration};
+// A low-latency timeline may list the segment in progress.
+bool RepresentationFollower::is_finished(const DashSegment& segment) const {
+  return segment.is_listed && (!representation_.is_chunked() ||
+                               representation_.find_segment(segment.time + segment.duration));
 }
 
+// A request before the source has the segment would leave a 404 in the broadcaster's caches. So it
+// waits for the time that the MPD states, unless the previous segment shows another one.
 bool RepresentationFollower::is_request_due(const DashSegment& segment) const {
-  if (!is_in_period(segment.time)) return false;
-  // Neither depends on the clock, which a packager may state a second wrong.
-  if (segment.is_listed || (representation_.is_chunked() && follows_download_)) return true;
-  if (representation_.runs.back().count) return representation_.is_chunked();
-  const std::optional<DashSegment> latest = representation_.find_latest_segment(
-      get_period_time() + (representation_.is_chunked() ? clock_tolerance : 0s));
-  return latest && latest->time >= segment.time;
+  if (segment.is_listed || context_.is_pushed) return true;
+  if (representation_.has_timeline() && !representation_.is_chunked()) return false;
+  if (next_due_time_) return context_.now >= *next_due_time_;
+  const Duration wait_duration = get_availability_time(segment) - get_period_time();
+  const Entry* previous = newest_ ? find_value(entries_, newest_->time) : nullptr;
+  if (previous == nullptr || !representation_.is_chunked()) return wait_duration <= lead_;
+  const Download& download = previous->download->get_download();
+  if (download.get_response().is_chunked && !download.get_response().has_ended())
+    return wait_duration + lag_ + min_write_pause <= 0s;
+  return wait_duration <= lead_ ||
+         (wait_duration <= max_lead && context_.now - download.get_growth_time() >=
+                                           min_write_pause + (2 * get_chunk_duration(segment)));
 }
 
-void RepresentationFollower::announce_segments() {
+Duration RepresentationFollower::get_chunk_duration(const DashSegment& segment) const {
+  return get_availability_time(segment) - representation_.to_period_time(segment.time);
+}
+
+Duration RepresentationFollower::get_poll_interval(const Entry& entry, bool is_first_absent) const {
+  if (context_.is_pushed) return is_first_absent ? creation_poll_interval : overdue_poll_interval;
+  const Duration lateness = get_period_time() - get_availability_time(entry.segment);
+  if (is_first_absent && next_due_time_ && context_.now >= *next_due_time_ && lateness < 0s)
+    return creation_poll_interval;
+  if (lateness < -lead_) return Duration::max();
+  const Duration duration = representation_.to_duration(entry.segment.duration);
+  if (lateness >= lag_ + duration + clock_tolerance)
+    return is_first_absent ? overdue_poll_interval : 5 * overdue_poll_interval;
+  return is_first_absent ? creation_poll_interval : overdue_poll_interval;
+}
+
+void RepresentationFollower::choose_first_segment() {
+  const StartPosition position = *std::exchange(start_position_, std::nullopt);
+  evidence_.expects_old_files = context_.run_index > 0 && !context_.is_pushed;
+  if (position == StartPosition::next_segment) evidence_.difference = RunDifference::different;
+  const std::optional<DashSegment> latest = representation_.find_latest_segment(get_period_time());
+  if (!latest || position == StartPosition::first_segment) return;
+  const std::uint64_t end_time = latest->time + latest->duration;
+  const bool is_in_progress = representation_.is_chunked() && !representation_.has_timeline();
+  if (position == StartPosition::backlog &&
+      get_period_time() < timing_.duration.value_or(Duration::max())) {
+    min_required_time_ = context_.run_index == 0 ? end_time : 0;
+    const auto tick_count =
+        static_cast<std::uint64_t>(to_seconds(context_.get_backlog_duration()) *
+                                   static_cast<double>(representation_.timescale));
+    first_time_ = latest->time - std::min(latest->time, tick_count);
+  } else if (position == StartPosition::next_segment) {
+    first_time_ = is_in_progress && is_in_period(end_time) ? latest->time : end_time;
+  } else {
+    // The first chunks of a segment in progress would arrive as a burst, and delay the live ones.
+    first_time_ = representation_.is_chunked() || !is_in_period(end_time) ? end_time : latest->time;
+  }
+}
+
+void RepresentationFollower::set_newest_segment(const DashSegment& segment) {
+  newest_ = segment;
+  next_due_time_.reset();
+  progress_time_ = context_.now;
+  for (auto& [time, entry] : entries_) {
+    if (time < segment.time) entry.download->mark_finished();
+  }
+  update_next_segments();
+}
+
+void RepresentationFollower::update_next_segments() {
+  next_ = newest_ ? representation_.find_successor(*newest_)
+                  : representation_.predict_segment(first_time_);
+  // The timeline may contradict a prediction, and may list a segment that has a download.
+  std::erase_if(entries_, [&](const auto& entry) {
+    return representation_.has_timeline() && (!newest_ || entry.first > newest_->time) &&
+           (!next_ || entry.first != next_->time);
+  });
+  for (auto& [time, entry] : entries_) {
+    const std::optional<DashSegment> listed = representation_.find_segment(time);
+    if (listed && is_finished(*listed)) entry.download->mark_finished();
+  }
   std::set<std::string> names;
-  if (download_) names.insert(segment_name_);
-  std::optional<DashSegment> segment = predict_segment();
+  std::optional<DashSegment> segment = next_;
+  if (!segment && newest_) segment = newest_->get_successor(representation_.get_max_duration());
   for (std::size_t count = 0;
        segment && is_in_period(segment->time) && count < announced_segment_count; ++count) {
-    names.insert(get_url(*segment).target);
-    const DashSegment expected{segment->number + 1, segment->time + segment->duration,
-                               segment->duration};
+    if (!entries_.contains(segment->time)) names.insert(get_url(*segment).target);
+    const DashSegment expected = segment->get_successor(representation_.get_max_duration());
     segment = representation_.find_segment(expected.time).value_or(expected);
   }
   for (const std::string& name : names) context_.multiplexer.announce_object(name, destination_);
@@ -116,49 +207,125 @@ void RepresentationFollower::announce_segments() {
   }
 }
 
-void RepresentationFollower::start_download(const DashSegment& segment) {
-  const HttpUrl url = get_url(segment);
-  segment_ = segment;
-  segment_name_ = url.target;
-  announce_segments();
-  const Duration duration = representation_.to_duration(segment.duration);
-  const SegmentStart start{timing_.start_time + representation_.to_period_time(segment.time),
-                           duration,
-                           duration - std::min(duration, representation_.availability_offset)};
-  auto handle_bytes = [this, start, has_started = false](std::uint64_t offset,
-                                                         ByteView bytes) mutable {
-    if (!std::exchange(has_started, true)) context_.multiplexer.start_segment(destination_, start);
-    if (offset == 0 && initialization_) initialization_->request_reload();
-    context_.multiplexer.add_bytes(segment_name_, offset, bytes);
-  };
-  download_ = std::make_unique<Download>(
-      context_, DownloadOptions{.url = url,
-                                .max_size = max_segment_size,
-                                .creation_timeout = duration + clock_tolerance,
-                                .handle_bytes = handle_bytes});
+void RepresentationFollower::start_downloads() {
+  const std::optional<DashSegment> latest =
+      representation_.find_latest_segment(get_period_time() - lag_);
+  if (next_ && latest && latest->is_listed && !context_.is_pushed && newest_ &&
+      latest->number > next_->number + max_lag_segment_count) {
+    next_ = latest;  // After an outage, the earlier segments would delay the live ones.
+  }
+  while (next_ && is_in_period(next_->time) && is_request_due(*next_)) {
+    const DashSegment segment = *next_;
+    start_download(segment);
+    if (!is_finished(segment)) break;
+    set_newest_segment(segment);
+  }
+  if (!next_ || representation_.has_timeline()) return;
+  if (latest && entries_.contains(next_->time)) request_overdue_segment(*latest);
+  search_old_files();
 }
 
-// After an outage or a missing segment, continues at the live edge, once the source has that.
-void RepresentationFollower::probe_live_edge() {
-  const std::optional<DashSegment> latest = representation_.find_latest_segment(get_period_time());
-  const std::optional<DashSegment> next = representation_.find_segment(next_time_);
-  if (!latest || !next || latest->number <= next->number + max_lag_segment_count ||
-      representation_.to_duration(latest->time - next->time) <= max_lag) {
-    return probe_.reset();
+// The next segment may be lost, so the following ones are requested at their times. In an outage
+// the first two stay, because a paused packager continues with them.
+void RepresentationFollower::request_overdue_segment(const DashSegment& latest) {
+  if (latest.time <= next_->time) return;
+  const DashSegment last = std::prev(entries_.upper_bound(latest.time))->second.segment;
+  const std::size_t max_count =
+      context_.is_pushed ? max_pushed_absent_count : max_pulled_absent_count;
+  const DashSegment segment =
+      latest.number - last.number > max_count
+          ? latest
+          : representation_.find_segment(last.time + last.duration).value_or(latest);
+  if (last.time == latest.time || !is_in_period(segment.time)) return;
+  const auto first = entries_.find(next_->time);
+  if (std::cmp_greater_equal(std::distance(first, entries_.end()), max_count))
+    entries_.erase(entries_.rbegin()->first > latest.time ? std::prev(entries_.end())
+                                                          : std::next(first, 2));
+  start_download(segment);
+}
+
+// A file that exists before its time is of an earlier run, so a later change shows this run's. The
+// search ends at the first absent file, or at the segment in progress of a packager that is ahead.
+void RepresentationFollower::search_old_files() {
+  std::optional<DashSegment> segment = next_;
+  bool follows_old_file = evidence_.expects_old_files;
+  for (; segment && entries_.contains(segment->time);
+       segment = representation_.find_segment(segment->time + segment->duration)) {
+    const MediaDownload& download = *entries_.at(segment->time).download;
+    follows_old_file = download.get_check().get_provenance() == Provenance::suspect &&
+                       context_.now - download.get_download().get_growth_time() >= min_write_pause;
   }
-  if (std::exchange(probed_time_, latest->time) != latest->time || !probe_) {
-    probe_ =
-        std::make_unique<Download>(context_, DownloadOptions{.url = get_url(*latest), .size = 1});
+  if (!follows_old_file || !segment || !is_in_period(segment->time)) return;
+  const Duration max_wait_duration =
+      representation_.is_chunked() ? max_lead : representation_.to_duration(segment->duration);
+  if (get_availability_time(*segment) - get_period_time() <= max_wait_duration)
+    start_download(*segment);
+}
+
+void RepresentationFollower::start_download(const DashSegment& segment) {
+  if (entries_.contains(segment.time)) return;
+  const HttpUrl url = get_url(segment);
+  const Duration duration = representation_.to_duration(segment.duration);
+  const bool is_listed = is_finished(segment);
+  // A timeline shows that an unlisted segment is in progress, whatever the clock says.
+  const bool is_in_progress =
+      representation_.has_timeline() && !segment.is_listed && evidence_.expects_old_files;
+  const Duration end_time =
+      is_in_progress ? context_.wall_time + duration : timing_.start_time + get_end_time(segment);
+  announced_names_.erase(url.target);
+  MediaOptions options{.download = {.url = url,
+                                    .max_size = max_segment_size,
+                                    .blocking_timeout = is_listed ? 0s : duration + clock_tolerance,
+                                    .is_cacheable = is_listed},
+                       .schedule = {is_listed, duration, end_time},
+                       .destination = destination_,
+                       .initialization = initialization_,
+                       .is_optional = segment.time < min_required_time_,
+                       .handle_start = [this, segment] { start_segment(segment); }};
+  entries_[segment.time] = {
+      segment, std::make_unique<MediaDownload>(context_, evidence_, std::move(options))};
+}
+
+void RepresentationFollower::observe_downloads() {
+  const auto entry = std::find_if(entries_.rbegin(), entries_.rend(), [](const auto& pair) {
+    return pair.second.download->is_available();
+  });
+  if (entry == entries_.rend() || (newest_ && entry->first <= newest_->time)) return;
+  const DashSegment& segment = entry->second.segment;
+  lag_ = std::max<Duration>(0s, get_period_time() - get_availability_time(segment));
+  if (const Entry* previous = newest_ ? find_value(entries_, newest_->time) : nullptr;
+      previous != nullptr && representation_.is_chunked()) {
+    const Duration age = context_.now - previous->download->get_download().get_growth_time();
+    lead_ = std::clamp<Duration>(get_end_time(previous->segment) - (get_period_time() - age), 0s,
+                                 max_lead);
   }
-  if (is_in_period(latest->time) && !probe_->poll_completion()) return;
-  download_.reset();
-  next_time_ = latest->time;
-  announce_segments();
+  set_newest_segment(segment);
+}
+
+// The first chunk of a segment follows the last one of its predecessor, whatever the MPD states.
+void RepresentationFollower::observe_stream_end() {
+  const Entry* entry = newest_ ? find_value(entries_, newest_->time) : nullptr;
+  if (entry == nullptr || next_due_time_ || !representation_.is_chunked()) return;
+  if (entry->download->get_download().get_response().state == ResponseState::complete &&
+      entry->download->get_check().is_live_response()) {
+    next_due_time_ = context_.now + get_chunk_duration(entry->segment);
+  }
+}
+
+// A segment that arrives after its successor is no point to join or switch at.
+void RepresentationFollower::start_segment(const DashSegment& segment) {
+  if (started_time_ >= segment.time) return;
+  started_time_ = segment.time;
+  // A short segment, as before a splice, does not shorten the wait for the next one.
+  const Duration max_duration = representation_.to_duration(representation_.get_max_duration());
+  context_.multiplexer.start_segment(
+      destination_, {timing_.start_time + representation_.to_period_time(segment.time),
+                     representation_.to_duration(segment.duration),
+                     max_duration - std::min(max_duration, representation_.availability_offset)});
 }
 
 void RepresentationFollower::finish_period() {
-  download_.reset();
-  probe_.reset();
+  entries_.clear();
   // If the next period shares the initialization segment, its follower publishes it again.
   if (initialization_) context_.multiplexer.remove_document(initialization_->get_name());
   initialization_.reset();

@@ -1,7 +1,8 @@
-// Follows the segments of one DASH representation in one period.
+// Follows the segments of one DASH representation in one period. Each segment has a download of
+// its own, so a missing one holds no other.
 #pragma once
 
-#include "media/cmaf_ingest/initialization_follower.h"
+#include "media/cmaf_ingest/media_download.h"
 #include "media/cmaf_ingest/mpd_parser.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -13,11 +14,9 @@ struct PeriodTiming {
 
 class RepresentationFollower {
  public:
-  // `context` must outlive *this. Without `starts_at_live_edge`, it starts with the first segment.
-  RepresentationFollower(SourceContext& context, Destination destination, bool starts_at_live_edge)
-      : context_{context},
-        destination_{std::move(destination)},
-        starts_at_live_edge_{starts_at_live_edge} {}
+  // `context` must outlive *this.
+  RepresentationFollower(SourceContext& context, Destination destination, StartPosition position)
+      : context_{context}, destination_{std::move(destination)}, start_position_{position} {}
   ~RepresentationFollower() { finish_period(); }
   RepresentationFollower(const RepresentationFollower&) = delete;
   RepresentationFollower& operator=(const RepresentationFollower&) = delete;
@@ -28,32 +27,52 @@ class RepresentationFollower {
   [[nodiscard]] const Destination& get_destination() const { return destination_; }
 
  private:
+  struct Entry {
+    DashSegment segment;
+    std::unique_ptr<MediaDownload> download;
+  };
+
   [[nodiscard]] Duration get_period_time() const { return context_.wall_time - timing_.start_time; }
+  // These two are by the MPD, since the period's start.
+  [[nodiscard]] Duration get_end_time(const DashSegment& segment) const;
+  [[nodiscard]] Duration get_availability_time(const DashSegment& segment) const;
+  [[nodiscard]] Duration get_chunk_duration(const DashSegment& segment) const;
   [[nodiscard]] HttpUrl get_url(const DashSegment& segment) const;
   [[nodiscard]] bool is_in_period(std::uint64_t time) const;
-  // The segment at next_time_, or the expected one if the timeline does not have it yet.
-  [[nodiscard]] std::optional<DashSegment> predict_segment() const;
+  [[nodiscard]] bool is_finished(const DashSegment& segment) const;
   [[nodiscard]] bool is_request_due(const DashSegment& segment) const;
-  void announce_segments();
+  [[nodiscard]] Duration get_poll_interval(const Entry& entry, bool is_first_absent) const;
+  void choose_first_segment();
+  void set_newest_segment(const DashSegment& segment);
+  void update_next_segments();
+  void start_downloads();
+  void request_overdue_segment(const DashSegment& latest);
+  void search_old_files();
   void start_download(const DashSegment& segment);
-  void probe_live_edge();
+  void observe_downloads();
+  void observe_stream_end();
+  void start_segment(const DashSegment& segment);
   void finish_period();
 
   SourceContext& context_;
   Destination destination_;
-  bool starts_at_live_edge_;
+  std::optional<StartPosition> start_position_;  // Until the first MPD.
   Representation representation_;
   PeriodTiming timing_;
   HttpUrl base_url_;
-  std::optional<InitializationFollower> initialization_;
-  std::uint64_t next_time_ = 0;    // The start of the first incomplete segment.
-  bool follows_download_ = false;  // The segment before next_time_ was received.
-  DashSegment segment_;            // These two are of download_.
-  std::string segment_name_;
-  std::unique_ptr<Download> download_;
-  std::set<std::string> announced_names_;
-  std::uint64_t probed_time_ = 0;
-  std::unique_ptr<Download> probe_;
+  RunEvidence evidence_;
+  std::shared_ptr<InitializationFollower> initialization_;
+  std::uint64_t first_time_ = 0;            // Of the first segment to carry.
+  std::uint64_t min_required_time_ = 0;     // Earlier segments precede the origin's start.
+  std::optional<DashSegment> newest_;       // The source has it.
+  std::optional<DashSegment> next_;         // The successor of newest_, or the first segment.
+  std::optional<TimePoint> next_due_time_;  // Set if the stream of newest_ has ended.
+  std::optional<std::uint64_t> started_time_;
+  std::map<std::uint64_t, Entry> entries_;  // By the segment's time.
+  std::set<std::string> announced_names_;   // Of segments without an entry.
+  Duration lag_{};                          // These two are the packager's, against its MPD.
+  Duration lead_{};
+  TimePoint progress_time_ = context_.now;
 };
 
 // The URL that the representation's templates are relative to. Throws SourceError.

@@ -19,7 +19,9 @@ bool compose_segment(TrackMultiplexer& multiplexer, const std::string& name, std
   std::map<std::size_t, CopySource> copies;  // By offset in `segment`.
   std::size_t position = 0;
   std::size_t copied_size = 0;
+  std::size_t carried_size = 0;
   for (const CarriedPart& part : parts) {
+    carried_size += part.bytes.size();
     const std::string_view remainder = segment.substr(position);
     const std::size_t start = remainder.starts_with(part.bytes) ? 0 : get_type_box_size(part.bytes);
     const std::size_t size = part.bytes.size() - start;
@@ -30,7 +32,7 @@ bool compose_segment(TrackMultiplexer& multiplexer, const std::string& name, std
     position += size;
     copied_size += size;
   }
-  if (segment.size() - copied_size > segment.size() / 10) return false;
+  if (carried_size - copied_size > carried_size / 10) return false;
   position = 0;
   for (const auto& [start, source] : copies) {
     multiplexer.add_bytes(name, offset + position,

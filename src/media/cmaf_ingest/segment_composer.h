@@ -9,11 +9,11 @@ namespace fogrelay::cmaf_ingest {
 struct CarriedPart {
   std::string name;
   std::uint64_t offset = 0;
-  std::string bytes;
+  std::string_view bytes;
 };
 
 // Adds `segment`, which is the object `name` from `offset` on. Returns false, with no effect, if
-// over a tenth of it is not in `parts`, because the track's rate has no room for a second copy.
+// over a tenth of `parts` is not in it, because the track's rate has no room for a second copy.
 [[nodiscard]] bool compose_segment(TrackMultiplexer& multiplexer, const std::string& name,
                                    std::uint64_t offset, std::string_view segment,
                                    const std::vector<CarriedPart>& parts);

@@ -32,9 +32,22 @@ HttpUrl SourceContext::resolve_url(const HttpUrl& base, const std::string& refer
 }
 
 void SourceContext::skip_segment(const Destination& destination, const SegmentStart& start,
-                                 std::string_view cause) {
+                                 std::string_view cause, bool is_in_break) {
   multiplexer.skip_segment(destination, start);
-  if (!multiplexer.has_carried_video()) report_error(manifest_url, cause);
+  if (!multiplexer.has_carried_video() && !is_in_break) report_error(manifest_url, cause);
+}
+
+StartPosition SourceContext::choose_start_position(bool continues_position) const {
+  if (run_index > 0 && continues_position) return StartPosition::next_segment;
+  return run_index > 0 || is_pushed ? StartPosition::backlog : StartPosition::live_edge;
+}
+
+void SourceContext::check_progress(const HttpUrl& url, std::string_view subject,
+                                   TimePoint progress_time, Duration segment_duration) {
+  const Duration timeout = (2 * segment_duration) + 4s;
+  if (now - progress_time < timeout || !stall.empty()) return;
+  stall = fmt::format("{}{}: the source has stalled: {} has had no new segment for over {:.0f} s",
+                      url.origin, url.get_path(), make_printable(subject), to_seconds(timeout));
 }
 
 void SourceContext::check_video_count(std::size_t video_count) {

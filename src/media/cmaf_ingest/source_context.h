@@ -4,12 +4,25 @@
 #include "drivers/http_client/http_client.h"
 #include "drivers/http_client/http_url.h"
 #include "media/cmaf/source_description.h"
+#include "media/cmaf_ingest/object_fingerprints.h"
 #include "media/cmaf_ingest/source_error.h"
 #include "media/cmaf_ingest/track_multiplexer.h"
 
 namespace fogrelay::cmaf_ingest {
 
 using http_client::HttpUrl;
+
+inline constexpr Duration upload_retention = 60s;
+// A pulled source that is further ahead of the origin is continued at its live edge.
+inline constexpr std::uint64_t max_lag_segment_count = 4;
+
+// Where a follower joins the source.
+enum class StartPosition : std::uint8_t {
+  live_edge,
+  first_segment,  // Of a period that has just been announced.
+  backlog,        // The recent segments of a new run, or the uploads in the store.
+  next_segment,   // After a restart that the manifest does not show: it may be the previous run's.
+};
 
 struct PulledTrack {
   TrackId id;
@@ -29,13 +42,21 @@ struct SourceContext {
   http_client::Requester& requester;
   HttpUrl manifest_url;
   std::vector<PulledTrack> tracks;
+  bool is_pushed = false;  // The requester serves finished or open uploads, of one run.
   TrackMultiplexer multiplexer;
   TimePoint now;
-  Duration wall_time{};  // Since the Unix epoch.
+  Duration wall_time{};     // Since the Unix epoch, by the source's clock.
+  Duration clock_offset{};  // Of that clock against the origin's.
   bool has_absolute_urls = false;
   bool has_restarted = false;  // A follower sets it, and is then replaced.
   std::string error;           // The latest one.
   TimePoint error_time = infinite_past;
+  std::string
+      stall;  // Describes an audio or video that has stopped. Followers set it in each pass.
+  // These three outlast a restart. Each position is the end of a manifest's media, by its path.
+  std::uint64_t run_index = 0;
+  ObjectFingerprints fingerprints;
+  std::map<std::string, cmaf::DocumentVersion> manifest_positions;
 
   // These two throw SourceError for an invalid URL, and the second for one on another host.
   [[nodiscard]] HttpUrl resolve_any_url(const HttpUrl& base, const std::string& reference);
@@ -48,6 +69,10 @@ struct SourceContext {
     constexpr Duration reload_timeout = 3s;
     return now + reload_interval + reload_timeout;
   }
+  // Of the media before the live edge that StartPosition::backlog includes.
+  [[nodiscard]] Duration get_backlog_duration() const { return is_pushed ? upload_retention : 10s; }
+  // `continues_position`: the manifest could be one of the previous run.
+  [[nodiscard]] StartPosition choose_start_position(bool continues_position) const;
   // `videos` is not empty. A period of advertisements may have fewer than the match.
   template <typename Video>
   [[nodiscard]] VideoSelection select_videos(const std::vector<Video>& videos) const {
@@ -59,9 +84,13 @@ struct SourceContext {
     }
     return selection;
   }
-  // Leaves a segment to the CDN. `cause` is an error if the source has supplied no video so far.
+  // Leaves a segment to the CDN. `cause` is an error if the source has supplied no video so far,
+  // and its manifest does not show an advertisement break.
   void skip_segment(const Destination& destination, const SegmentStart& start,
-                    std::string_view cause);
+                    std::string_view cause, bool is_in_break);
+  // Sets `stall` if the last segment of `subject` arrived too long ago, at `progress_time`.
+  void check_progress(const HttpUrl& url, std::string_view subject, TimePoint progress_time,
+                      Duration segment_duration);
   // Reports an error unless the tracks' videos exist.
   void check_video_count(std::size_t video_count);
   // `patterns` has an entry for each video, without its track_id.

@@ -28,9 +28,9 @@ HttpUrl parse_manifest_url(const std::string& source) {
 bool is_dash_url(const HttpUrl& url) { return url.get_path().ends_with(".mpd"); }
 
 SourcePuller::SourcePuller(http_client::Requester& requester, HttpUrl url,
-                           std::vector<PulledTrack> tracks, const TrackInputHandler& handle_input,
-                           TimePoint now)
-    : context_{requester, std::move(url), std::move(tracks)}, start_time_{now} {
+                           std::vector<PulledTrack> tracks, bool is_pushed,
+                           const TrackInputHandler& handle_input, TimePoint now)
+    : context_{requester, std::move(url), std::move(tracks), is_pushed}, start_time_{now} {
   for (std::size_t index = 0; index < context_.tracks.size(); ++index) {
     context_.multiplexer.add_track(context_.tracks[index].declared_rate,
                                    std::bind_front(handle_input, index));
@@ -40,7 +40,7 @@ SourcePuller::SourcePuller(http_client::Requester& requester, HttpUrl url,
 
 void SourcePuller::set_time(TimePoint now, Duration wall_time) {
   context_.now = now;
-  context_.wall_time = wall_time;
+  context_.wall_time = wall_time + context_.clock_offset;
   context_.multiplexer.set_time(now);
 }
 
@@ -53,16 +53,18 @@ void SourcePuller::advance_downloads() {
     if (manifest_download_ && manifest_download_->poll_completion()) {
       const std::unique_ptr<Download> download = std::move(manifest_download_);
       reload_time_ = context_.now + follower_->get_reload_interval();
-      follower_->handle_manifest(download->get_body());
+      follower_->handle_manifest(std::string{download->get_body()});
     }
-    follower_->advance_downloads();
+    context_.stall.clear();
+    if (!context_.has_restarted) follower_->advance_downloads();
   } catch (const SourceError& error) {
     context_.report_error(context_.manifest_url, error.what());
   }
   if (context_.has_restarted) {
-    ++restart_count_;
     create_follower();
-    context_.multiplexer.restart_source();
+    // A restart changes several initialization segments and manifests, one after the other.
+    restart_count_ += context_.multiplexer.restart_source() ? 1 : 0;
+    ++context_.run_index;
   }
   context_.multiplexer.release_records();
 }
@@ -73,7 +75,8 @@ std::string SourcePuller::describe_problem() const {
   const bool has_started = multiplexer.get_video_time() != infinite_past;
   const Duration timeout =
       has_started ? (2 * multiplexer.get_delivery_interval()) + stall_tolerance : start_timeout;
-  if (context_.now - std::max(start_time_, multiplexer.get_video_time()) < timeout) return "";
+  if (context_.now - std::max(start_time_, multiplexer.get_video_time()) < timeout)
+    return context_.stall;
   return fmt::format("{}{}: the source has stalled: no new video for over {:.0f} s",
                      context_.manifest_url.origin, context_.manifest_url.get_path(),
                      to_seconds(timeout));

@@ -16,7 +16,7 @@ class SourcePuller {
  public:
   // `requester` must outlive *this.
   SourcePuller(http_client::Requester& requester, HttpUrl url, std::vector<PulledTrack> tracks,
-               const TrackInputHandler& handle_input, TimePoint now);
+               bool is_pushed, const TrackInputHandler& handle_input, TimePoint now);
 
   // Call the first before the requester runs handlers, and the second after that, every few
   // milliseconds.

@@ -90,6 +90,7 @@ void TrackMultiplexer::skip_segment(const Destination& destination, const Segmen
 
 void TrackMultiplexer::publish_document(cmaf::Document document, const Destination& destination,
                                         TimePoint expiry_time) {
+  has_run_content_ |= document.version != cmaf::DocumentVersion{};
   PublishedDocument& entry = documents_[document.name];
   entry.expiry_time = expiry_time;
   if (entry.document.content == document.content && !entry.is_withdrawn) return;
@@ -106,26 +107,37 @@ void TrackMultiplexer::set_expiry_time(const std::string& name, TimePoint expiry
     publish_document(entry->document, Destination{entry->destination}, expiry_time);
 }
 
+void TrackMultiplexer::withdraw_document(const std::string& name) {
+  PublishedDocument* entry = find_value(documents_, name);
+  if (entry != nullptr && !std::exchange(entry->is_withdrawn, true))
+    send_record(entry->destination, {RecordKind::cancellation, derive_object_id(name)});
+}
+
+const std::string* TrackMultiplexer::find_document(const std::string& name) const {
+  const PublishedDocument* entry = find_value(documents_, name);
+  return entry == nullptr ? nullptr : &entry->document.content;
+}
+
 void TrackMultiplexer::repeat_documents() {
   for (std::size_t index = 0; index < tracks_.size(); ++index)
     repeat_state(index, /*ignores_budget=*/true);
 }
 
-void TrackMultiplexer::restart_source() {
+bool TrackMultiplexer::restart_source() {
   open_objects_.clear();
   documents_.clear();
   media_time_ = Duration::min();
   for (Track& track : tracks_) {
     end_deferral(track);
     track.media_time = media_time_;
-    track.pacer.restart_source(now_);
+    if (has_run_content_) track.pacer.restart_source(now_);
   }
+  return std::exchange(has_run_content_, false);
 }
 
 void TrackMultiplexer::release_records() {
-  for (auto& [name, entry] : documents_) {
-    if (now_ >= entry.expiry_time && !std::exchange(entry.is_withdrawn, true))
-      send_record(entry.destination, {RecordKind::cancellation, derive_object_id(name)});
+  for (const auto& [name, entry] : documents_) {
+    if (now_ >= entry.expiry_time) withdraw_document(name);
   }
   for (Track& track : tracks_) {
     if (now_ - track.deferral_start_time.value_or(now_) >= deferral_timeout) end_deferral(track);
@@ -143,6 +155,7 @@ void TrackMultiplexer::append_to_object(const std::string& name, ObjectRecord re
                                         ByteView bytes) {
   OpenObject* object = find_value(open_objects_, name);
   if (object == nullptr) return;
+  has_run_content_ = true;
   if (record.offset < object->offset || record.offset - object->offset > object->bytes.size()) {
     start_range(name, record.offset);
   } else if (record.offset - object->offset < object->bytes.size()) {
@@ -178,6 +191,8 @@ void TrackMultiplexer::send_to_track(Track& track, ObjectRecord record) {
     record = record.remove_prefix(size);
     if (record.is_shared && track.deferral_start_time) {
       track.deferred_records.push_back(std::move(bytes));
+    } else if (record.kind == RecordKind::data && size == 0) {
+      track.pacer.add_end_record(std::move(bytes));
     } else {
       track.pacer.add_record(now_, std::move(bytes), is_video);
     }

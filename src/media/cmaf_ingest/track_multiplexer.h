@@ -39,12 +39,18 @@ class TrackMultiplexer {
   void publish_document(cmaf::Document document, const Destination& destination,
                         TimePoint expiry_time = infinite_future);
   void set_expiry_time(const std::string& name, TimePoint expiry_time);
+  void withdraw_document(const std::string& name);  // Until it is published again.
+  // The published content, or nullptr.
+  [[nodiscard]] const std::string* find_document(const std::string& name) const;
   void remove_document(const std::string& name) { documents_.erase(name); }
   // For a new leader, whose viewers may have other versions than its differences need.
   void repeat_documents();
-  void restart_source();  // Forgets all objects and documents, as viewers then do.
+  // Forgets all objects and documents, as viewers then do. Returns false, and does not tell them,
+  // if they have received neither media nor its manifest since the last restart.
+  bool restart_source();
   void release_records();
 
+  [[nodiscard]] bool has_run_content() const { return has_run_content_; }
   [[nodiscard]] bool has_carried_video() const { return has_carried_video_; }
   [[nodiscard]] TimePoint get_video_time() const { return video_time_; }
   [[nodiscard]] Duration get_delivery_interval() const { return delivery_interval_; }
@@ -89,6 +95,7 @@ class TrackMultiplexer {
   TimePoint now_;
   TimePoint video_time_ = infinite_past;
   bool has_carried_video_ = false;
+  bool has_run_content_ = true;  // At first, viewers may have that of another origin.
   Duration delivery_interval_{};
   Duration media_time_ = Duration::min();  // Of the last segment of any track.
 };

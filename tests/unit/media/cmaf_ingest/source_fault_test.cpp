@@ -51,6 +51,7 @@ class MockSource final : public http_client::Requester {
   std::uint64_t run_index = 0;  // Each run has other bytes.
   bool is_down = false;
   bool refuses_manifests = false;
+  std::string base_url = "/";
   std::string ad_base_url;  // Empty: no advertisement.
   std::string further_adaptation_set;
 
@@ -66,7 +67,8 @@ class MockSource final : public http_client::Requester {
     const std::uint64_t number = path.ends_with(".m4s") ? std::stoull(path.substr(1)) : 0;
     unsigned status = number > get_number() ? 404 : 200;
     if (refuses_manifests && path.starts_with("/live.")) status = 503;
-    if (is_down || (transfer.body.empty() && !transfer.request.handle_head(status, {}))) {
+    if (is_down || (transfer.body.empty() &&
+                    !transfer.request.handle_head(status, {{"transfer-encoding", "chunked"}}))) {
       transfer.request.handle_end(is_down ? "connection reset" : "");
       return true;
     }
@@ -82,17 +84,17 @@ class MockSource final : public http_client::Requester {
     return true;
   }
 
-  [[nodiscard]] std::string format_period(std::uint64_t number, const std::string& base_url) const {
+  [[nodiscard]] std::string format_period(std::uint64_t number, const std::string& url) const {
     return fmt::format(
         R"(<Period start="PT{}S"><BaseURL>{}</BaseURL><AdaptationSet contentType="video">)"
         R"(<SegmentTemplate duration="2" startNumber="{}" availabilityTimeOffset="1.9" )"
         R"(initialization="init.mp4" media="$Number$.m4s"/><Representation id="v" )"
         R"(bandwidth="80000"/></AdaptationSet>{}</Period>)",
-        2 * (number - 1), base_url, number, further_adaptation_set);
+        2 * (number - 1), url, number, further_adaptation_set);
   }
 
   [[nodiscard]] std::string format_mpd() const {
-    std::string periods = format_period(1, "/");
+    std::string periods = format_period(1, base_url);
     if (!ad_base_url.empty()) {
       periods += format_period(first_ad_number, ad_base_url) +
                  format_period(first_ad_number + ad_segment_count, "/");
@@ -108,7 +110,8 @@ class MockSource final : public http_client::Requester {
         get_number() - 6);
     for (std::uint64_t number = get_number() - 6; number < get_number(); ++number) {
       const bool is_ad = number >= first_ad_number && number < first_ad_number + ad_segment_count;
-      text += fmt::format("#EXTINF:2,\n{}{}.m4s\n", is_ad ? ad_base_url : "", number);
+      text += fmt::format("#EXTINF:2,\n{}{}.m4s\n",
+                          is_ad && !ad_base_url.empty() ? ad_base_url : base_url, number);
     }
     return text;
   }
@@ -142,7 +145,7 @@ class SourceFaultTest : public testing::TestWithParam<std::string> {
   void start_origin() {
     has_gap = true;
     puller.emplace(source, parse_manifest_url("http://source" + GetParam()),
-                   std::vector<PulledTrack>{{{}, Bitrate::from_mbps(1)}},
+                   std::vector<PulledTrack>{{{}, Bitrate::from_mbps(1)}}, /*is_pushed=*/false,
                    std::bind_front(&SourceFaultTest::add_input, this), TimePoint{source.time});
   }
 
@@ -279,11 +282,18 @@ TEST_P(SourceFaultTest, AdvertisementOnAnotherHostIsLeftToTheCdn) {
 }
 
 TEST_P(SourceFaultTest, SourceWithOnlyMediaOnAnotherHostIsReported) {
+  source.base_url = "http://advertiser/";
+  start_origin();
+  run_for(2s);
+  EXPECT_THAT(puller->describe_problem(), testing::HasSubstr("media on http://advertiser"));
+}
+
+TEST_P(SourceFaultTest, OriginThatStartsDuringAnAdvertisementReportsNothing) {
   source.ad_base_url = "http://advertiser/";
   run_for(4s);
   start_origin();
   run_for(2s);
-  EXPECT_THAT(puller->describe_problem(), testing::HasSubstr("media on http://advertiser"));
+  EXPECT_EQ(puller->describe_problem(), "");
 }
 
 TEST_P(SourceFaultTest, OlderManifestAfterASilenceWithoutAGapKeepsTheObjects) {

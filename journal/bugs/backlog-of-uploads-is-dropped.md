@@ -1,0 +1,12 @@
+# Uploads that arrived as a backlog got status 200, and were neither sent nor stored.
+
+Status: fixed. Area: CMAF.
+
+**Found by** a tester. After an outage of 12 s, `fetch` lacked four or five segments of each representation. The first segments of each run
+were missing too.
+
+**Cause.** The followers jumped to the live edge, also over objects that the upload store held.
+
+**Fix.** A follower of uploads never jumps, and starts with the last 60 s. The pacer marks what is too late to send.
+
+**Tests.** `SourceEvidenceTest.BacklogOfUploadsIsPassedOn`.

@@ -1,0 +1,434 @@
+// The origin publishes and ends an object only on evidence, and a missing one costs only itself.
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "media/cmaf/object_store.h"
+#include "mock_packager.h"
+
+namespace fogrelay::cmaf_ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration step_duration = 10ms;
+
+struct SourceKind {
+  std::string name;
+  Layout layout{};
+  bool streams_open_files = false;
+  bool sends_modification_time = false;
+};
+
+void PrintTo(const SourceKind& kind, std::ostream* stream) { *stream << kind.name; }
+
+const SourceKind numbered_files{"NumberedFiles", Layout::numbers};
+const SourceKind dated_numbered_files{"DatedNumberedFiles", Layout::numbers, false, true};
+const SourceKind numbered_streams{"NumberedStreams", Layout::numbers, true};
+const SourceKind chunked_files{"ChunkedFiles", Layout::chunks};
+const SourceKind dated_chunked_files{"DatedChunkedFiles", Layout::chunks, false, true};
+const SourceKind chunked_streams{"ChunkedStreams", Layout::chunks, true};
+const SourceKind timeline{"Timeline", Layout::timeline};
+const SourceKind chunked_timeline{"ChunkedTimeline", Layout::chunked_timeline, true};
+const SourceKind hls{"Hls", Layout::hls, false, true};
+const SourceKind hls_parts{"HlsParts", Layout::hls_parts};
+
+// After each record, the viewer's store may hold only bytes of one run, and ends no object early.
+class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
+ protected:
+  SourceEvidenceTest() {
+    server.streams_open_files = GetParam().streams_open_files;
+    server.sends_modification_time = GetParam().sends_modification_time;
+    runs.emplace_back(server, GetParam().layout, 0);
+  }
+
+  MockPackager& get_packager() { return runs.back(); }
+
+  void start_origin(bool is_pushed = false) {
+    has_gap = true;
+    puller.emplace(server, parse_manifest_url("http://source" + get_packager().get_manifest_path()),
+                   std::vector<PulledTrack>{{{}, Bitrate::from_mbps(1)}}, is_pushed,
+                   std::bind_front(&SourceEvidenceTest::add_input, this), TimePoint{server.time});
+  }
+
+  void start_stream(bool is_pushed = false) {
+    run_for(5s);
+    start_origin(is_pushed);
+    run_for(6s);
+  }
+
+  MockPackager& restart_packager(Duration downtime = 1500ms) {
+    for (auto& [path, file] : server.files)
+      file->is_interrupted |= std::exchange(file->is_open, false);
+    is_packager_running = false;
+    run_for(downtime);
+    is_packager_running = true;
+    return runs.emplace_back(server, GetParam().layout, runs.size());
+  }
+
+  // The store gets late input too, as that of `fogrelay fetch` does.
+  void add_input(std::size_t /*track_index*/, const InputData& input) {
+    if (input.bytes.empty()) return;
+    has_gap |= input.is_discontinuity;
+    EXPECT_TRUE(store.add_chunk(
+        {}, {.payload = input.bytes, .is_discontinuity = std::exchange(has_gap, false)}));
+    ByteView bytes = input.bytes;
+    const ObjectRecord record = read_object_record(bytes).value();
+    if (record.kind == RecordKind::document) {
+      for (const auto& [id, object] : store.get_objects()) check_object(object);
+    } else if (record.has_checksum()) {
+      check_object(store.get_objects().at(record.object_id));
+    }
+  }
+
+  static std::string read_prefix(const cmaf::StoredObject& object) {
+    std::string content;
+    for (cmaf::ReadResult result;
+         (result = object.read_bytes(content.size())).status == cmaf::ReadStatus::available;)
+      content += to_string_view(result.bytes);
+    return content;
+  }
+
+  // The run is the latest one with the stored initialization segment that has reset the store.
+  void check_object(const cmaf::StoredObject& object) {
+    const std::string content = read_prefix(object);
+    const std::string& name = object.get_name();
+    if (content.empty() && !object.get_size()) return;
+    const std::string track = name.substr(1, 5);
+    const cmaf::StoredDocument* initialization = store.find_document("/" + track + ".mp4");
+    const auto has_bytes = [&](const MockPackager& run) {
+      std::string expected = run.get_segment(track, std::stoull(name.substr(7)));
+      if (!name.ends_with(".m4s")) {
+        const std::size_t index = std::stoull(name.substr(name.rfind('.') + 1));
+        expected = expected.substr(index * MockPackager::part_size, MockPackager::part_size);
+      }
+      return (initialization == nullptr ||
+              initialization->content.starts_with(run.get_initialization(track))) &&
+             (object.get_size() ? expected == content
+                                : allows_wrong_prefix || expected.starts_with(content));
+    };
+    if (std::none_of(runs.begin() + std::min(restart_count, runs.size() - 1), runs.end(),
+                     has_bytes))
+      wrong_names.insert(name);
+  }
+
+  void run_for(Duration duration) {
+    for (const Duration end_time = server.time + duration; server.time < end_time;) {
+      server.time += step_duration;
+      if (is_packager_running) get_packager().write_files();
+      if (!puller) continue;
+      puller->set_time(TimePoint{server.time}, server.time);
+      server.advance_transfers();
+      puller->advance_downloads();
+      if (const std::string problem = puller->describe_problem(); !problem.empty())
+        problems.insert(problem);
+    }
+  }
+
+  [[nodiscard]] std::string read_object(const std::string& path) const {
+    const cmaf::StoredObject* object = store.find_object(path);
+    return object != nullptr && object->get_size() ? read_prefix(*object) : "";
+  }
+
+  // From `first_number` to the last segment that has had time to arrive.
+  std::vector<std::string> list_missing_segments(std::uint64_t first_number) {
+    std::vector<std::string> paths;
+    EXPECT_LT(first_number + 2, get_packager().get_number());
+    for (std::uint64_t number = first_number; number + 2 < get_packager().get_number(); ++number) {
+      for (const std::string track : {"video", "audio"}) {
+        const std::string path = MockPackager::get_path(track, number);
+        if (read_object(path) != get_packager().get_segment(track, number)) paths.push_back(path);
+      }
+    }
+    return paths;
+  }
+
+  void TearDown() override { EXPECT_THAT(wrong_names, IsEmpty()); }
+
+  MockServer server;
+  std::deque<MockPackager> runs;
+  bool is_packager_running = true;
+  std::size_t restart_count = 0;
+  cmaf::ObjectStore store{{}, [this] { ++restart_count; }};
+  bool has_gap = false;
+  bool allows_wrong_prefix = false;  // Of an object that has not ended.
+  std::set<std::string> wrong_names;
+  std::set<std::string> problems;
+  std::optional<SourcePuller> puller;
+};
+
+TEST_P(SourceEvidenceTest, PunctualSourceGetsNoEarlyRequestAndIsNotReported) {
+  start_stream();
+  run_for(20s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_THAT(server.absent_paths, IsEmpty());
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, FileThatIsWrittenInPlaceEndsOnlyWithItsLastByte) {
+  get_packager().writes_in_place = true;
+  start_stream();
+  for (const Duration lag : {200ms, 900ms, 2500ms}) {
+    get_packager().lag = lag;
+    run_for(8s);
+  }
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, RestartedPackagerReplacesItsOldFiles) {
+  run_for(12s);  // The origin does not see the first files.
+  start_stream();
+  for (const Duration lag : {50ms, 700ms}) {
+    restart_packager().lag = lag;
+    run_for(lag < 500ms ? 16s : 32s);
+    EXPECT_THAT(list_missing_segments(1), IsEmpty());
+  }
+  EXPECT_EQ(puller->get_restart_count(), 2U);
+}
+
+TEST_P(SourceEvidenceTest, RestartWithTheSameInitializationSegmentIsNoticed) {
+  start_stream();
+  restart_packager().initialization_seed = 0;
+  get_packager().lag = 50ms;
+  run_for(24s);
+  EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, RestartThatRepeatsTheAudioBytesLosesNoSegment) {
+  start_stream();
+  run_for(10s);
+  restart_packager().audio_seed = 0;
+  run_for(18s);
+  EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, OriginThatStartsAmongOldFilesEndsNoneOfThem) {
+  run_for(40s);
+  restart_packager().lag = 300ms;
+  allows_wrong_prefix = !GetParam().sends_modification_time;
+  start_stream();
+  run_for(20s);
+  EXPECT_THAT(list_missing_segments(6), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, RestartOfTheOriginWithThePackagerDoesNotPairTheRuns) {
+  start_stream();
+  puller.reset();
+  restart_packager();
+  run_for(12s);
+  start_origin();
+  run_for(12s);
+  EXPECT_THAT(list_missing_segments(9), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, MissingSegmentCostsOnlyItself) {
+  get_packager().lost_paths = {"/video-8.m4s", "/audio-10.m4s", "/audio-11.m4s"};
+  start_stream();
+  get_packager().lag = 2500ms;
+  run_for(24s);
+  EXPECT_THAT(list_missing_segments(5),
+              testing::UnorderedElementsAreArray(get_packager().lost_paths));
+  EXPECT_THAT(problems, testing::Contains(HasSubstr("/video-8.m4s: HTTP status 404")));
+}
+
+TEST_P(SourceEvidenceTest, SegmentThatFailsForSecondsArrivesAfterItsSuccessor) {
+  server.statuses["/video-7.m4s"] = 503;
+  start_stream();
+  run_for(8s);
+  EXPECT_EQ(read_object("/video-8.m4s"), get_packager().get_segment("video", 8));
+  server.statuses.clear();
+  run_for(6s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, PausedPackagerIsFollowedAgain) {
+  start_stream();
+  get_packager().lag = 40s;
+  get_packager().lost_paths = {"/audio-12.m4s"};
+  run_for(64s);
+  EXPECT_THAT(list_missing_segments(5), testing::ElementsAre("/audio-12.m4s"));
+}
+
+TEST_P(SourceEvidenceTest, BacklogOfUploadsIsPassedOn) {
+  server.streams_open_files = true;  // As a PushReceiver does.
+  start_stream(/*is_pushed=*/true);
+  is_packager_running = false;
+  run_for(20s);
+  is_packager_running = true;
+  run_for(8s);
+  EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, StalledAudioIsReported) {
+  start_stream();
+  get_packager().tracks = {"video"};
+  run_for(14s);
+  EXPECT_THAT(puller->describe_problem(), HasSubstr("audio"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, SourceEvidenceTest,
+                         testing::Values(numbered_files, dated_numbered_files, numbered_streams,
+                                         chunked_files, dated_chunked_files, chunked_streams,
+                                         timeline, chunked_timeline, hls, hls_parts),
+                         testing::PrintToStringParamName());
+
+using ChunkedSourceTest = SourceEvidenceTest;
+
+TEST_P(ChunkedSourceTest, ChunksPassAsTheyArriveAlthoughTheMpdStatesALaterTime) {
+  get_packager().stated_start_time += 2500ms;
+  start_stream();
+  run_for(10s);
+  for (int count = 0; count < 20; ++count) {
+    run_for(MockPackager::part_duration);
+    const std::uint64_t number = get_packager().get_number();
+    const std::string path = MockPackager::get_path("video", number);
+    if (!server.files.contains(path)) continue;
+    ASSERT_NE(store.find_object(path), nullptr);
+    EXPECT_GE(read_prefix(*store.find_object(path)).size() + MockPackager::part_size,
+              server.files[path]->content.size());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, ChunkedSourceTest,
+                         testing::Values(dated_chunked_files, chunked_streams),
+                         testing::PrintToStringParamName());
+
+using ListedSourceTest = SourceEvidenceTest;
+
+TEST_P(ListedSourceTest, ShortSegmentLosesNoOther) {
+  get_packager().part_counts = {{8, 2}, {9, 8}};
+  start_stream();
+  run_for(16s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_P(ListedSourceTest, RestartThatOnlyTheListedSegmentsShowIsNoticed) {
+  start_stream();
+  run_for(10s);
+  restart_packager().initialization_seed = 0;
+  get_packager().stated_start_time = runs.front().stated_start_time;
+  run_for(12s);
+  EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(ListedSourceTest, OlderManifestFromACacheIsIgnored) {
+  const std::string path = GetParam().layout >= Layout::hls ? "/video.m3u8" : "/live.mpd";
+  start_stream();
+  const std::shared_ptr<MockFile> older = server.files[path];
+  run_for(3100ms);
+  const std::string newest = server.files[path]->content;
+  is_packager_running = false;
+  for (int count = 0; count < 4; ++count) {
+    server.files[path] = older;
+    run_for(1s);
+    EXPECT_EQ(store.find_document(path)->content, newest);
+    server.write_file(path, newest);
+    run_for(300ms);
+    EXPECT_TRUE(store.find_document(path)->is_current);
+  }
+  EXPECT_EQ(restart_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, ListedSourceTest,
+                         testing::Values(timeline, chunked_timeline, hls, hls_parts),
+                         testing::PrintToStringParamName());
+
+using NumberedSourceTest = SourceEvidenceTest;
+
+TEST_P(NumberedSourceTest, ClockThatTheMpdStatesIsFollowed) {
+  get_packager().stated_start_time += 10s;
+  get_packager().edit_manifest = [this](std::string& text) {
+    text.insert(
+        text.find("</MPD>"),
+        fmt::format(R"(<UTCTiming schemeIdUri="urn:mpeg:dash:utc:direct:2014" value="{}"/>)",
+                    format_time(server.time + 10s)));
+  };
+  start_stream();
+  run_for(10s);
+  EXPECT_THAT(list_missing_segments(7), IsEmpty());
+}
+
+TEST_P(NumberedSourceTest, AudioMayHaveTheIdOfTheVideo) {
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_all(text, R"(id="audio")", R"(id="video")");
+  };
+  start_stream();
+  run_for(8s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+}
+
+TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_all(text, "<Period>", R"(<Period duration="PT12S">)");
+  };
+  start_stream();
+  run_for(4s);
+  EXPECT_EQ(read_object("/video-6.m4s"), get_packager().get_segment("video", 6));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, NumberedSourceTest, testing::Values(numbered_files),
+                         testing::PrintToStringParamName());
+
+using HlsSourceTest = SourceEvidenceTest;
+
+TEST_P(HlsSourceTest, SessionIsKeptUntilTheSourceRefusesIt) {
+  start_stream();
+  const std::string text = server.files["/live.m3u8"]->content;
+  puller.reset();
+  for (int session = 0; session < 12; ++session) {
+    server.write_file("/live.m3u8",
+                      boost::replace_all_copy(text, ".m3u8", fmt::format(".m3u8?s={}", session)));
+    if (!puller) start_origin();
+    run_for(1s);
+  }
+  EXPECT_EQ(puller->get_restart_count(), 0U);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_THAT(store.find_document("/live.m3u8")->content, HasSubstr("?s=0"));
+  server.statuses["/video.m3u8"] = 403;
+  run_for(4s);
+  EXPECT_THAT(store.find_document("/live.m3u8")->content, HasSubstr("?s=11"));
+}
+
+TEST_P(HlsSourceTest, PlaylistsOnAnotherHostAreLeftToTheCdn) {
+  run_for(1s);
+  server.files["/live.m3u8"]->content +=
+      "#EXT-X-STREAM-INF:BANDWIDTH=90000\nhttp://backup/video.m3u8\n"
+      "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"http://backup/text.m3u8\"\n";
+  start_stream();
+  run_for(8s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_P(HlsSourceTest, TimeOfEachRequestInTheInitializationSegmentIsNoRestart) {
+  run_for(5s);
+  start_origin();
+  for (int count = 0; count < 20; ++count) {
+    server.write_file("/video.mp4", get_packager().get_initialization("video") +
+                                        fmt::format("mvhd{}...{:08}", '\0', count));
+    run_for(500ms);
+  }
+  EXPECT_EQ(puller->get_restart_count(), 0U);
+  EXPECT_EQ(read_object("/video-6.m4s"), get_packager().get_segment("video", 6));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, HlsSourceTest, testing::Values(hls),
+                         testing::PrintToStringParamName());
+
+using HlsPartTest = SourceEvidenceTest;
+
+TEST_P(HlsPartTest, SegmentWithMissingPartsIsCarriedWhole) {
+  get_packager().lost_paths = {"/video-8.m4s.0", "/video-8.m4s.4"};
+  start_stream();
+  run_for(14s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_EQ(read_object("/video-8.m4s.5").size(), MockPackager::part_size);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, HlsPartTest, testing::Values(hls_parts),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace fogrelay::cmaf_ingest
