@@ -78,3 +78,9 @@ rate only below 17% at 95% confidence, so these counts do not prove the target o
 `test_statistics_outlive_the_match` once read 4 played chunks both before and after its break. The page's description showed that it
 was still at the end of the first match's buffer, which counts as `playing` for 1 s. The test now also waits for the count to change.
 Its assertions are the same.
+
+## A new machine
+
+Three tests failed in the first run on a new machine. One had [lost its port](bugs/chosen-port-is-taken-before-bind.md). The other two
+were **the product's:** [a disk stall of just over 1 s lost video](bugs/disk-stall-loses-video-silently.md), and the tests could not excuse
+that loss, because the origin did not log it.

@@ -13,7 +13,7 @@ from local_player import (
 )
 from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 from resource_usage import read_cpu_seconds
-from strict_limits import check_strict_limit
+from strict_limits import check_limit_with_open_bug
 
 pytestmark = pytest.mark.devices
 
@@ -126,4 +126,4 @@ def test_player_takes_one_percent_of_a_core(command, cluster):
     load = cpu_s / (len(player.list_statistics()) - start_index)
     print(f"the player took {load:.2%} of a core")
     assert load < 0.02
-    check_strict_limit(load <= 0.01, f"the player took {load:.2%} of a core")
+    check_limit_with_open_bug(load <= 0.01, f"the player took {load:.2%} of a core")
