@@ -229,9 +229,15 @@ std::optional<Stripe> OriginClient::receive_stripe(OriginLink& link, ByteView da
   const auto has_session_of = [&](TrackId track_id) {
     return packet->header.session_id == get_session_id(track_id);
   };
-  for (auto& [track_id, track] : link.tracks) {
-    if (!has_session_of(track_id)) continue;
-    if (auto stripe = track.receiver.receive_packet(*packet, tag_key)) return stripe;
+  // The session id is the low byte of the track id.
+  for (unsigned id = packet->header.session_id; id <= UINT16_MAX;) {
+    const auto entry = link.tracks.lower_bound({static_cast<std::uint16_t>(id)});
+    if (entry == link.tracks.end()) break;
+    if (has_session_of(entry->first)) {
+      if (auto stripe = entry->second.receiver.receive_packet(*packet, tag_key)) return stripe;
+    }
+    id = entry->first.value + 1U +
+         static_cast<std::uint8_t>(packet->header.session_id - entry->first.value - 1U);
   }
   for (auto& [chunk_id, download] : downloads_) {
     if (!has_session_of(chunk_id.track_id) ||

@@ -16,13 +16,20 @@ bool try_append_record(IndexUpdate& update, const SignedRecord& record, std::siz
 bool RecordChain::add_record(SignedRecord record) {
   const RecordId id = record.id;
   const std::size_t max_count = get_max_record_count(record.kind);
-  if (!records_.emplace(id, std::move(record)).second) return false;
+  const auto count_hole_before = [this](RecordMap::const_iterator entry) -> std::size_t {
+    return entry != records_.begin() && entry != records_.end() && !is_linked(std::prev(entry));
+  };
+  const auto successor = records_.lower_bound(id);
+  if (successor != records_.end() && successor->first == id) return false;
+  hole_count_ -= count_hole_before(successor);
+  const auto entry = records_.emplace_hint(successor, id, std::move(record));
+  hole_count_ += count_hole_before(entry) + count_hole_before(successor);
   committed_id_ = std::max(committed_id_, id);
-  if (records_.size() > max_count) records_.erase(records_.begin());
-  hole_count_ = 0;
-  for (auto entry = records_.begin(); std::next(entry) != records_.end(); ++entry)
-    hole_count_ += is_linked(entry) ? 0 : 1;
-  return records_.contains(id);
+  if (records_.size() <= max_count) return true;
+  const bool is_kept = entry != records_.begin();
+  hole_count_ -= count_hole_before(std::next(records_.begin()));
+  records_.erase(records_.begin());
+  return is_kept;
 }
 
 void RecordChain::add_checkpoint(const IndexCheckpoint& checkpoint) {

@@ -165,7 +165,7 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
       ->type_name("FILE");
   command
       ->add_option("--events", arguments->events_path,
-                   "Write each played and skipped chunk as JSON Lines to this file, or with - to "
+                   "Append each played and skipped chunk as JSON Lines to this file, or with - to "
                    "standard output")
       ->type_name("FILE");
   command

@@ -6,6 +6,8 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <filesystem>
+#include <fstream>
 #include <mutex>
 
 #include "drivers/posix/file_descriptor.h"
@@ -16,10 +18,11 @@ namespace {
 constexpr Duration pipe_finish_timeout = 1s;
 constexpr Duration max_file_delay = 1h;  // The size limit of the queue applies first.
 
-posix::FileDescriptor open_destination(const std::string& path) {
+posix::FileDescriptor open_destination(const std::string& path, FileMode mode) {
+  const int mode_flag = mode == FileMode::replace ? O_TRUNC : O_APPEND;
   return posix::FileDescriptor(posix::check_system_call(
       path == "-" ? dup(STDOUT_FILENO)
-                  : open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                  : open(path.c_str(), O_WRONLY | O_CREAT | mode_flag | O_CLOEXEC, 0666),
       "cannot open " + path + " for writing"));
 }
 
@@ -28,13 +31,23 @@ bool is_regular_file(const posix::FileDescriptor& descriptor) {
   return fstat(descriptor.get_value(), &status) == 0 && S_ISREG(status.st_mode);
 }
 
+// A crash can end a file inside a line.
+bool has_incomplete_line(const std::string& path) {
+  char last_character = '\n';
+  if (path != "-" && std::filesystem::is_regular_file(path))
+    std::ifstream{path}.seekg(-1, std::ios::end).get(last_character);
+  return last_character != '\n';
+}
+
 }  // namespace
 
 struct FileWriter::State {
-  State(const std::string& path, Duration max_pipe_delay)
+  State(const std::string& path, Duration max_pipe_delay, FileMode mode)
       : name(path == "-" ? "standard output" : path),
-        descriptor(open_destination(path)),
-        queue({.max_age = is_regular_file(descriptor) ? max_file_delay : max_pipe_delay}) {}
+        descriptor(open_destination(path, mode)),
+        queue({.max_age = is_regular_file(descriptor) ? max_file_delay : max_pipe_delay}) {
+    if (has_incomplete_line(path)) write_block(to_byte_view("\n"));
+  }
 
   void write_blocks() {
     std::unique_lock lock(mutex);
@@ -76,8 +89,8 @@ struct FileWriter::State {
   bool is_finished = false;
 };
 
-FileWriter::FileWriter(const std::string& path, Duration max_pipe_delay)
-    : state_(std::make_shared<State>(path, max_pipe_delay)),
+FileWriter::FileWriter(const std::string& path, Duration max_pipe_delay, FileMode mode)
+    : state_(std::make_shared<State>(path, max_pipe_delay, mode)),
       thread_([state = state_] { state->write_blocks(); }) {}
 
 FileWriter::~FileWriter() { finish_writing(); }

@@ -9,11 +9,13 @@
 
 namespace fogrelay::playback {
 
+enum class FileMode : std::uint8_t { replace, append_lines };
+
 class FileWriter {
  public:
-  // `path` is "-" for standard output. A regular file is truncated. Throws std::system_error.
+  // `path` is "-" for standard output. Throws std::system_error.
   // `max_pipe_delay` limits the age of queued data unless the destination is a regular file.
-  FileWriter(const std::string& path, Duration max_pipe_delay);
+  FileWriter(const std::string& path, Duration max_pipe_delay, FileMode mode = FileMode::replace);
   ~FileWriter();
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;

@@ -38,7 +38,7 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
     }
   }
   if (!options.events_path.empty()) {
-    events_writer_.emplace(options.events_path, max_events_pipe_delay);
+    events_writer_.emplace(options.events_path, max_events_pipe_delay, FileMode::append_lines);
   }
   if (!options.stream_path.empty()) {
     stream_writer_.emplace(options.stream_path, max_stream_pipe_delay);

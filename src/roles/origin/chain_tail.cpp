@@ -10,6 +10,7 @@ namespace {
 
 // Two origins divide the same input into different runs.
 constexpr Duration media_time_tolerance = 100ms;
+constexpr Duration max_nearby_distance = 1s;  // Longer than any chunk.
 constexpr std::size_t clock_sample_count = 16;
 constexpr Duration max_clock_sample_error = 500ms;
 
@@ -27,12 +28,12 @@ std::vector<std::size_t> find_matches(ByteView bytes, ByteView pattern) {
 
 }  // namespace
 
-const TimedInput& get_run_at(const std::deque<TimedInput>& runs, std::size_t offset) {
-  for (const TimedInput& run : runs) {
-    if (offset < run.data.bytes.size()) return run;
-    offset -= run.data.bytes.size();
+const TimedInput& get_run_at(const RunRange& runs, std::size_t offset) {
+  for (const SharedRun& run : runs) {
+    if (offset < run->data.bytes.size()) return *run;
+    offset -= run->data.bytes.size();
   }
-  return runs.back();
+  return *runs.back();
 }
 
 ChainTail::ChainTail(const OriginConfig& config, const std::vector<ChainLink>& chain,
@@ -59,10 +60,43 @@ ChainTail::ChainTail(const OriginConfig& config, const std::vector<ChainLink>& c
   }
 }
 
-std::optional<InputPosition> ChainTail::locate_end(const std::deque<TimedInput>& runs) {
+// The history grows to over a minute while nothing is published, so most of it is not searched.
+std::optional<InputPosition> ChainTail::locate_end(const RunRange& runs) {
   if (pattern_.empty()) return std::nullopt;
+  if (!has_media_time()) return search_runs(runs);
+  const RunRange nearby_runs = find_nearby_runs(runs);
+  const Duration clock_offset = clock_offset_;
+  if (std::optional<InputPosition> position = search_runs(nearby_runs);
+      position && position->is_exact) {
+    for (const SharedRun& run : RunRange{runs.begin(), nearby_runs.begin()})
+      position->offset += run->data.bytes.size();
+    return position;
+  }
+  clock_offset_ = clock_offset;
+  if (!origin_time_) return std::nullopt;
+  // This origin may have other timestamps for the same frames.
+  const auto end = std::ranges::upper_bound(runs, *origin_time_ + get_max_chain_distance(config_),
+                                            {}, &TimedInput::arrival_time);
+  return search_runs({runs.begin(), std::max(end, nearby_runs.end())});
+}
+
+RunRange ChainTail::find_nearby_runs(const RunRange& runs) const {
+  const Part& earlier_part = parts_[std::min(pattern_part_count_, parts_.size() - 1)];
+  const auto is_nearby = [&](const SharedRun& run) {
+    return find_distance(*run, earlier_part) >= -max_nearby_distance &&
+           find_distance(*run, parts_.front()) <= max_nearby_distance;
+  };
+  const auto first = std::ranges::find_if(runs, is_nearby);
+  if (first == runs.end()) return {runs.begin(), runs.begin()};
+  auto end = runs.end();
+  while (!is_nearby(end[-1])) --end;
+  // One further run on each side, because a run can hold several seconds.
+  return {std::ranges::prev(first, 1, runs.begin()), std::ranges::next(end, 1, runs.end())};
+}
+
+std::optional<InputPosition> ChainTail::search_runs(const RunRange& runs) {
   Bytes input;
-  for (const TimedInput& run : runs) append_normalized_bytes(input, run.data.bytes);
+  for (const SharedRun& run : runs) append_normalized_bytes(input, run->data.bytes);
   const std::vector<std::size_t> matches = find_matches(input, pattern_);
   if (matches.size() == 1 && matches.front() % config_.payload_alignment == 0) {
     return InputPosition{matches.front() + pattern_.size(), true};
@@ -73,9 +107,9 @@ std::optional<InputPosition> ChainTail::locate_end(const std::deque<TimedInput>&
   }
   std::optional<InputPosition> position;
   std::size_t offset = 0;
-  for (const TimedInput& run : runs) {
-    offset += run.data.bytes.size();
-    if (covers_run(run)) position = {offset, false};
+  for (const SharedRun& run : runs) {
+    offset += run->data.bytes.size();
+    if (covers_run(*run)) position = {offset, false};
   }
   return position;
 }
@@ -101,7 +135,7 @@ void ChainTail::append_normalized_bytes(Bytes& output, ByteView bytes) const {
 
 // An RTMP encoder may start the timestamps of each connection at zero. Most packets have no
 // timestamp, so they show the offset. The result errs towards omitting a frame.
-Duration ChainTail::measure_clock_offset(const std::deque<TimedInput>& runs, ByteView input) const {
+Duration ChainTail::measure_clock_offset(const RunRange& runs, ByteView input) const {
   std::vector<Duration> offsets;
   for (std::size_t index = 0; index + 1 < parts_.size();
        index += 1 + parts_.size() / clock_sample_count) {
@@ -124,17 +158,17 @@ Duration ChainTail::measure_clock_offset(const std::deque<TimedInput>& runs, Byt
 }
 
 // If the previous leader's input lost packets, pattern_ is a subsequence of this origin's packets.
-std::optional<std::size_t> ChainTail::match_damaged_pattern(const std::deque<TimedInput>& runs,
+std::optional<std::size_t> ChainTail::match_damaged_pattern(const RunRange& runs,
                                                             ByteView input) const {
   if (config_.payload_alignment != packable_packet_size || pattern_part_count_ == parts_.size()) {
     return std::nullopt;
   }
   ByteView pattern = pattern_;
   std::size_t end_offset = 0;
-  for (const TimedInput& run : runs) {
-    std::size_t offset = std::exchange(end_offset, end_offset + run.data.bytes.size());
-    if (find_distance(run, parts_[pattern_part_count_]) < -media_time_tolerance ||
-        find_distance(run, parts_.front()) > media_time_tolerance) {
+  for (const SharedRun& run : runs) {
+    std::size_t offset = std::exchange(end_offset, end_offset + run->data.bytes.size());
+    if (find_distance(*run, parts_[pattern_part_count_]) < -media_time_tolerance ||
+        find_distance(*run, parts_.front()) > media_time_tolerance) {
       continue;
     }
     for (; offset < end_offset; offset += packable_packet_size) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 
 #include "roles/origin/input_shaper.h"
 #include "roles/origin/origin.h"
@@ -21,8 +22,10 @@ inline constexpr Duration min_pattern_duration = 100ms;
   return 4s + config.cluster->settings.playout_deadline;
 }
 
+using RunRange = std::ranges::subrange<std::deque<SharedRun>::const_iterator>;
+
 // The run with the byte at `offset`, or else the last one. `runs` is not empty.
-[[nodiscard]] const TimedInput& get_run_at(const std::deque<TimedInput>& runs, std::size_t offset);
+[[nodiscard]] const TimedInput& get_run_at(const RunRange& runs, std::size_t offset);
 
 struct InputPosition {
   std::size_t offset = 0;
@@ -37,7 +40,7 @@ class ChainTail {
             std::optional<TimePoint> origin_time);
 
   // Where the input that the chain lacks starts in `runs`. Also calibrates covers_run.
-  [[nodiscard]] std::optional<InputPosition> locate_end(const std::deque<TimedInput>& runs);
+  [[nodiscard]] std::optional<InputPosition> locate_end(const RunRange& runs);
   // True if the chain reaches the frame of `run`, by its media time.
   [[nodiscard]] bool covers_run(const TimedInput& run) const;
   // False if the chain is empty, or has input that was too late to send.
@@ -53,10 +56,12 @@ class ChainTail {
   };
 
   void append_normalized_bytes(Bytes& output, ByteView bytes) const;
+  // The runs from the first to the last one whose media time is near that of pattern_.
+  [[nodiscard]] RunRange find_nearby_runs(const RunRange& runs) const;
+  [[nodiscard]] std::optional<InputPosition> search_runs(const RunRange& runs);
   // In these two, `input` has the normalized bytes of `runs`.
-  [[nodiscard]] Duration measure_clock_offset(const std::deque<TimedInput>& runs,
-                                              ByteView input) const;
-  [[nodiscard]] std::optional<std::size_t> match_damaged_pattern(const std::deque<TimedInput>& runs,
+  [[nodiscard]] Duration measure_clock_offset(const RunRange& runs, ByteView input) const;
+  [[nodiscard]] std::optional<std::size_t> match_damaged_pattern(const RunRange& runs,
                                                                  ByteView input) const;
   // How much later the frame of `run` is than the last one of `part`.
   [[nodiscard]] std::optional<Duration> find_distance(const TimedInput& run,

@@ -1,6 +1,6 @@
 #include "roles/origin/chunk_log.h"
 
-#include <bitset>
+#include <ranges>
 #include <stdexcept>
 
 #include "roles/origin/late_chunk.h"
@@ -33,6 +33,7 @@ void remove_earlier_arrivals(TrackLog& track, TimePoint arrival_time) {
 
 ChunkLog::ChunkLog(const OriginConfig& config, Storage& storage, TimePoint now)
     : config_{config}, storage_{storage} {
+  for (const TrackConfig& track : config.tracks) is_configured_[track.id.value] = true;
   RecoveredRecords index_records;
   for (Segment& segment : storage.read_segments()) {
     recover_segment(now, segment, index_records);
@@ -143,10 +144,6 @@ std::set<TrackId> ChunkLog::process_writes(TimePoint now) {
 TimePoint ChunkLog::get_next_timeout() const {
   if (is_writing_) return storage_.get_next_timeout();
   return needs_write() ? retry_time_ : infinite_future;
-}
-
-bool ChunkLog::is_configured(TrackId track_id) const {
-  return std::ranges::count(config_.tracks, track_id, &TrackConfig::id) > 0;
 }
 
 bool ChunkLog::has_unwritten_chunks() const {
@@ -287,6 +284,9 @@ void ChunkLog::remove_expired_segments(bool needs_space) {
     return tracks_.at(entry.first).has_removed(entry.second);
   };
   std::erase_if(segments_, [&](const auto& segment) {
+    // Without input, the same index records would move from one segment to the next for ever.
+    if (segment.second.empty() && !needs_space && index_log_.is_segment_dense(segment.first))
+      return false;
     const bool is_expired = segment.first != segment_id_ &&
                             !unreadable_segment_ids_.contains(segment.first) &&
                             std::ranges::all_of(segment.second, has_expired) &&
@@ -306,24 +306,26 @@ const TrackLog& ChunkLog::get_track(TrackId track_id) const {
   return entry == tracks_.end() ? empty_log : entry->second;
 }
 
-std::vector<TrackId> ChunkLog::list_track_ids(TrackId polled_id, std::size_t turn) const {
+std::vector<TrackId> ChunkLog::list_track_ids(TrackId polled_id, TrackId& cursor) const {
   std::vector<TrackId> track_ids;
-  std::bitset<UINT16_MAX + 1> is_listed;
-  for (const TrackConfig& track : config_.tracks) {
+  const auto add_track = [&](TrackId id) {
+    if ((is_configured(id) || !get_track(id).get_chunks().empty()) &&
+        std::ranges::count(track_ids, id) == 0) {
+      track_ids.push_back(id);
+    }
+  };
+  const bool lists_all_configured = config_.tracks.size() + 2 < max_status_track_count;
+  for (const TrackConfig& track :
+       config_.tracks | std::views::take(lists_all_configured ? config_.tracks.size() : 1))
     track_ids.push_back(track.id);
-    is_listed[track.id.value] = true;
+  add_track(polled_id);
+  add_track(get_late_track_id(polled_id));
+  auto entry = tracks_.upper_bound(cursor);
+  for (std::size_t count = tracks_.size(); count > 0 && track_ids.size() < max_status_track_count;
+       --count, ++entry) {
+    if (entry == tracks_.end()) entry = tracks_.begin();
+    add_track(cursor = entry->first);
   }
-  for (const auto& [track_id, track] : tracks_) {
-    if (!is_listed[track_id.value] && !track.get_chunks().empty()) track_ids.push_back(track_id);
-  }
-  if (track_ids.size() <= max_status_track_count) return track_ids;
-  const auto others = std::partition(track_ids.begin() + 1, track_ids.end(), [&](TrackId id) {
-    return id == polled_id || id == get_late_track_id(polled_id);
-  });
-  std::sort(others, track_ids.end());
-  const auto offset = turn % static_cast<std::size_t>(track_ids.end() - others);
-  std::rotate(others, others + static_cast<std::ptrdiff_t>(offset), track_ids.end());
-  track_ids.resize(max_status_track_count);
   return track_ids;
 }
 

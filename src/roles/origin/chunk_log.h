@@ -1,6 +1,8 @@
 // Stores the logs of all tracks and the stream index. They share segments, so one sync commits all.
 #pragma once
 
+#include <bitset>
+
 #include "roles/origin/index_log.h"
 #include "roles/origin/origin.h"
 #include "roles/origin/track_log.h"
@@ -34,10 +36,12 @@ class ChunkLog {
   [[nodiscard]] const TrackLog& get_track(TrackId track_id) const;
   [[nodiscard]] const std::map<TrackId, TrackLog>& get_tracks() const { return tracks_; }
   [[nodiscard]] const IndexLog& get_index_log() const { return index_log_; }
-  [[nodiscard]] bool is_configured(TrackId track_id) const;
+  [[nodiscard]] bool is_configured(TrackId track_id) const {
+    return is_configured_[track_id.value];
+  }
   // The configured tracks, then the others that have chunks. If they exceed max_status_track_count:
-  // the first, `polled_id` and its late track, and others that vary with `turn`.
-  [[nodiscard]] std::vector<TrackId> list_track_ids(TrackId polled_id, std::size_t turn) const;
+  // the first, `polled_id` and its late track, and the others after `cursor`, which it advances.
+  [[nodiscard]] std::vector<TrackId> list_track_ids(TrackId polled_id, TrackId& cursor) const;
   // False after a failed write until one succeeds, and while a write is stalled.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   void collect_metrics(TimePoint now, MetricSink& sink) const;
@@ -65,6 +69,7 @@ class ChunkLog {
 
   const OriginConfig& config_;
   Storage& storage_;
+  std::bitset<UINT16_MAX + 1> is_configured_;  // By track id.
   std::map<TrackId, TrackLog> tracks_;
   IndexLog index_log_;
   std::vector<ChunkId> writing_chunk_ids_;

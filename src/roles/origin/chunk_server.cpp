@@ -103,8 +103,11 @@ void ChunkServer::announce_status(TimePoint now, Audience audience,
                                   std::optional<TrackId> track_id) {
   for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
     bool needs_catalog = !track_id;
-    for (const auto& [id, subscription] : clients_[peer]) {
-      if (id != track_id.value_or(id) || !subscription.is_in_audience(now, audience)) continue;
+    Client& client = clients_[peer];
+    const auto [first, end] =
+        track_id ? client.equal_range(*track_id) : std::pair{client.begin(), client.end()};
+    for (const auto& [id, subscription] : std::ranges::subrange{first, end}) {
+      if (!subscription.is_in_audience(now, audience)) continue;
       if (std::exchange(needs_catalog, false)) send_catalog(peer, subscription.poll);
       send_status(now, peer, subscription.poll, false);
     }
@@ -142,9 +145,13 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
     if (!poll->packager_token || poll->packager_token != config_.packager_token)
       remove_packager_claims(*poll);
     Client& client = clients_[peer];
-    std::erase_if(client, [&](const auto& entry) {
-      return now - entry.second.poll_time > subscription_timeout;
-    });
+    // A poll removes its expired neighbors, so that its cost does not grow with the tracks.
+    const auto has_expired = [&](Client::iterator entry) {
+      return entry != client.end() && now - entry->second.poll_time > subscription_timeout;
+    };
+    while (has_expired(client.begin())) client.erase(client.begin());
+    for (auto entry = client.upper_bound(poll->track_id); has_expired(entry);)
+      entry = client.erase(entry);
     client[poll->track_id].poll = *poll;
     client[poll->track_id].poll_time = now;
     if (poll->kind == OriginClientKind::edge)
@@ -269,8 +276,8 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   }
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge)
-    status.track_ids = log_.list_track_ids(
-        poll.track_id, clients_[peer][poll.track_id].status_count++ + poll.track_id.value);
+    status.track_ids =
+        log_.list_track_ids(poll.track_id, clients_[peer][poll.track_id].track_cursor);
   if (poll.kind == OriginClientKind::origin) {
     status.head_id = index_log.get_head_id(poll.track_id);
     status.durable_head_id = index_log.get_durable_head_id(poll.track_id);

@@ -48,7 +48,7 @@ class ChunkServer final : private ChannelListener {
     TimePoint poll_time = infinite_past;
     std::uint32_t granted_key_id = 0;  // These two are of the last pushed ContentKeyGrant.
     TimePoint grant_time = infinite_past;
-    std::size_t status_count = 0;
+    TrackId track_cursor{UINT16_MAX};  // For ChunkLog::list_track_ids.
     [[nodiscard]] bool is_in_audience(TimePoint now, Audience audience) const;
   };
   struct Commitment {

@@ -1,10 +1,17 @@
 #include "roles/origin/index_log.h"
 
+#include <ranges>
 #include <utility>
 
 #include "base/map_lookup.h"
 
 namespace fogrelay::origin {
+namespace {
+
+constexpr std::size_t max_rewrite_count = 256;  // In one write, which also commits live chunks.
+constexpr std::size_t min_dense_record_count = 1024;
+
+}  // namespace
 
 bool IndexLog::add_record(SignedRecord record, RecordState state) {
   if (state == RecordState::committed) return commit_record(std::move(record));
@@ -25,22 +32,51 @@ bool IndexLog::commit_record(SignedRecord record) {
   RecordId previous_id = record.previous_id;
   if (!index_.add_record(std::move(record))) return false;
   unwritten_keys_.insert(key);
-  if (key.kind != ChainKind::span) return true;
-  RecordMap& pending = pending_records_[key.track_id];
-  while (auto ancestor = pending.extract(previous_id)) {
-    unwritten_keys_.insert({key.track_id, key.kind, previous_id});
-    previous_id = ancestor.mapped().previous_id;
-    index_.add_record(std::move(ancestor.mapped()));
+  const RecordMap& committed = index_.get_chain(key.track_id, key.kind).get_records();
+  if (key.kind == ChainKind::span) {
+    RecordMap& pending = pending_records_[key.track_id];
+    while (auto ancestor = pending.extract(previous_id)) {
+      unwritten_keys_.insert({key.track_id, key.kind, previous_id});
+      previous_id = ancestor.mapped().previous_id;
+      index_.add_record(std::move(ancestor.mapped()));
+    }
+    while (!pending.empty() && pending.begin()->first <= key.id) {
+      const RecordId id = pending.extract(pending.begin()).key();
+      if (!committed.contains(id)) forget_segment({key.track_id, key.kind, id});
+    }
   }
-  pending.erase(pending.begin(), pending.upper_bound(key.id));
+  // A full chain has dropped its oldest records.
+  const RecordKey oldest_key{key.track_id, key.kind, committed.begin()->first};
+  for (auto entry = segment_ids_.lower_bound({key.track_id, key.kind, {}});
+       entry != segment_ids_.end() && entry->first < oldest_key;) {
+    forget_segment(RecordKey{(entry++)->first});
+  }
   return true;
+}
+
+void IndexLog::set_segment(const RecordKey& key, SegmentId segment_id) {
+  forget_segment(key);
+  segment_ids_[key] = segment_id;
+  SegmentRecords& segment = segments_[segment_id];
+  segment.keys.insert(key);
+  ++segment.written_count;
+}
+
+void IndexLog::forget_segment(const RecordKey& key) {
+  const auto entry = segment_ids_.extract(key);
+  if (!entry) return;
+  std::set<RecordKey>& keys = segments_.at(entry.mapped()).keys;
+  keys.erase(key);
+  if (!keys.empty()) return;
+  segments_.erase(entry.mapped());
+  vacating_segment_ids_.erase(entry.mapped());
 }
 
 void IndexLog::recover_record(const LoggedRecord& logged, SegmentId segment_id) {
   const RecordKey key{logged.record.track_id, logged.record.kind, logged.record.id};
   if (!add_record(logged.record, logged.state)) return;
   unwritten_keys_.erase(key);
-  segment_ids_[key] = segment_id;
+  set_segment(key, segment_id);
   durable_head_ids_[key.track_id] = get_head_id(key.track_id);
 }
 
@@ -79,6 +115,12 @@ std::optional<LoggedRecord> IndexLog::find_record(const RecordKey& key) const {
 }
 
 std::vector<LoggedRecord> IndexLog::start_write() {
+  if (!vacating_segment_ids_.empty()) {
+    for (const RecordKey& key :
+         segments_.at(*vacating_segment_ids_.begin()).keys | std::views::take(max_rewrite_count)) {
+      unwritten_keys_.insert(key);
+    }
+  }
   std::vector<LoggedRecord> records;
   for (const RecordKey& key : std::exchange(unwritten_keys_, {})) {
     if (std::optional<LoggedRecord> logged = find_record(key)) {
@@ -96,7 +138,7 @@ std::set<TrackId> IndexLog::finish_write(std::optional<SegmentId> segment_id) {
       unwritten_keys_.insert(key);
       continue;
     }
-    segment_ids_[key] = *segment_id;
+    if (find_record(key)) set_segment(key, *segment_id);
     if (key.kind == ChainKind::span && key.id > get_durable_head_id(key.track_id)) {
       durable_head_ids_[key.track_id] = key.id;
       track_ids.insert(key.track_id);
@@ -106,16 +148,15 @@ std::set<TrackId> IndexLog::finish_write(std::optional<SegmentId> segment_id) {
 }
 
 bool IndexLog::vacate_segment(SegmentId segment_id) {
-  std::erase_if(segment_ids_, [&](const auto& entry) {
-    return entry.second == segment_id && !find_record(entry.first);
-  });
-  bool is_vacant = true;
-  for (const auto& [key, id] : segment_ids_) {
-    if (id != segment_id) continue;
-    is_vacant = false;
-    if (!writing_keys_.contains(key)) unwritten_keys_.insert(key);
-  }
-  return is_vacant;
+  if (!segments_.contains(segment_id)) return true;
+  vacating_segment_ids_.insert(segment_id);
+  return false;
+}
+
+bool IndexLog::is_segment_dense(SegmentId segment_id) const {
+  const SegmentRecords* segment = find_value(segments_, segment_id);
+  return segment != nullptr &&
+         segment->keys.size() >= std::max(min_dense_record_count, segment->written_count / 2);
 }
 
 }  // namespace fogrelay::origin

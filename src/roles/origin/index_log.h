@@ -38,13 +38,19 @@ class IndexLog {
   // The newest head that is durable together with its ancestors.
   [[nodiscard]] RecordId get_durable_head_id(TrackId track_id) const;
 
-  [[nodiscard]] bool has_unwritten_records() const { return !unwritten_keys_.empty(); }
-  // Returns all records that need a write. The caller reports the result with finish_write.
+  [[nodiscard]] bool has_unwritten_records() const {
+    return !unwritten_keys_.empty() || !vacating_segment_ids_.empty();
+  }
+  // Returns the new records, and a bounded number from the segments that are being vacated. The
+  // caller reports the result with finish_write.
   [[nodiscard]] std::vector<LoggedRecord> start_write();
   // `segment_id` is not set if the write has failed. Returns the tracks with a newly durable head.
   std::set<TrackId> finish_write(std::optional<SegmentId> segment_id);
   // Schedules another write of each record in the segment. Returns true if it stores none.
   bool vacate_segment(SegmentId segment_id);
+  // True if the segment stores so many records, and so few outdated ones, that another write of
+  // them would free little space.
+  [[nodiscard]] bool is_segment_dense(SegmentId segment_id) const;
 
  private:
   struct RecordKey {
@@ -53,13 +59,21 @@ class IndexLog {
     RecordId id;
     auto operator<=>(const RecordKey&) const = default;
   };
+  struct SegmentRecords {
+    std::set<RecordKey> keys;  // Of the records whose latest copy it has.
+    std::size_t written_count = 0;
+  };
   bool commit_record(SignedRecord record);
+  void set_segment(const RecordKey& key, SegmentId segment_id);
+  void forget_segment(const RecordKey& key);
   [[nodiscard]] std::optional<LoggedRecord> find_record(const RecordKey& key) const;
 
   StreamIndex index_;
   std::map<TrackId, RecordMap> pending_records_;  // All are newer than the newest committed one.
   std::map<TrackId, RecordId> durable_head_ids_;
   std::map<RecordKey, SegmentId> segment_ids_;
+  std::map<SegmentId, SegmentRecords> segments_;  // None is empty.
+  std::set<SegmentId> vacating_segment_ids_;
   std::set<RecordKey> unwritten_keys_;
   std::set<RecordKey> writing_keys_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/byte_writer.h"
 #include "roles/origin/chunk_log.h"
 
 namespace fogrelay::origin {
@@ -11,19 +10,33 @@ namespace {
 
 // A connection can start inside a frame, and has no media time until the next one.
 constexpr Duration first_frame_timeout = 500ms;
+constexpr double max_late_storage_ratio = 8;
+constexpr Duration late_storage_margin = 2625ms;
 
 }  // namespace
 
+// All tracks have late input after a failover, and storing it must leave time for live chunks.
+double get_late_storage_ratio(const OriginConfig& config) {
+  double total_rate = 0;
+  for (const TrackConfig& track : config.tracks)
+    total_rate += track.contract.mean_rate.get_bytes_per_second();
+  return std::min(max_late_storage_ratio, max_input_rate.get_bytes_per_second() / total_rate);
+}
+
+Duration get_late_storage_timeout(const OriginConfig& config) {
+  return scale_duration(log_retention, 1 / get_late_storage_ratio(config)) + late_storage_margin;
+}
+
 void InputHistory::add_input(TimePoint now, const InputData& input) {
-  runs_.push_back({now, OwnedInputData{input}});
+  runs_.push_back(share_input(now, input));
   while (!publication_pauses_.empty() &&
-         now - publication_pauses_.front().end_time > late_storage_timeout)
+         now - publication_pauses_.front().end_time > late_storage_timeout_)
     publication_pauses_.pop_front();
   const TimePoint stored_time =
       publication_pauses_.empty() ? publication_time_ : publication_pauses_.front().start_time;
   const TimePoint min_arrival_time =
       std::clamp(stored_time, now - guaranteed_retention, now) - get_max_chain_distance(config_);
-  while (runs_.front().arrival_time < min_arrival_time) runs_.pop_front();
+  while (runs_.front()->arrival_time < min_arrival_time) runs_.pop_front();
 }
 
 void InputHistory::set_publication_time(TimePoint time) {
@@ -31,16 +44,25 @@ void InputHistory::set_publication_time(TimePoint time) {
   if (previous_time < time - min_late_gap) publication_pauses_.push_back({previous_time, time});
 }
 
-Bytes InputHistory::copy_gap(ChainTail tail, ChainTail successor) const {
+std::vector<InputSlice> InputHistory::find_gap(ChainTail tail, ChainTail successor) const {
   const InputPosition start = tail.locate_end(runs_).value_or(InputPosition{});
   const InputPosition end = successor.locate_end(runs_).value_or(InputPosition{});
   if (!start.is_exact || !end.is_exact) return {};
   const std::size_t end_offset = end.offset - successor.get_last_payload_size();
-  if (end_offset <= start.offset) return {};
-  Bytes input;
-  for (const TimedInput& run : runs_) append_bytes(input, run.data.bytes);
-  return {input.begin() + static_cast<std::ptrdiff_t>(start.offset),
-          input.begin() + static_cast<std::ptrdiff_t>(end_offset)};
+  return end_offset > start.offset ? slice_runs(start.offset, end_offset)
+                                   : std::vector<InputSlice>{};
+}
+
+std::vector<InputSlice> InputHistory::slice_runs(std::size_t offset, std::size_t end_offset) const {
+  std::vector<InputSlice> slices;
+  for (auto run = runs_.begin(); run != runs_.end() && end_offset > 0; ++run) {
+    const ByteView bytes =
+        ByteView{(*run)->data.bytes}.first(std::min((*run)->data.bytes.size(), end_offset));
+    if (offset == 0 || offset < bytes.size()) slices.push_back({*run, bytes.subspan(offset)});
+    offset -= std::min(offset, bytes.size());
+    end_offset -= bytes.size();
+  }
+  return slices;
 }
 
 UnpublishedInput InputHistory::continue_chain(TimePoint now, ChainTail tail,
@@ -48,7 +70,7 @@ UnpublishedInput InputHistory::continue_chain(TimePoint now, ChainTail tail,
   const std::optional<InputPosition> position = tail.locate_end(runs_);
   // A lone origin has itself received all input of the chain.
   if (!(position && position->is_exact) && config_.origins.size() > 1 &&
-      (runs_.empty() ? tail.has_media_time() : tail.covers_run(runs_.back()))) {
+      (runs_.empty() ? tail.has_media_time() : tail.covers_run(*runs_.back()))) {
     awaited_tail_.emplace(std::move(tail));
     return {};
   }
@@ -57,9 +79,9 @@ UnpublishedInput InputHistory::continue_chain(TimePoint now, ChainTail tail,
 }
 
 std::optional<UnpublishedInput> InputHistory::poll_chain_end(TimePoint now) {
-  if (!awaited_tail_ || awaited_tail_->covers_run(runs_.back()) ||
-      (!runs_.back().data.fields.media_time &&
-       now - runs_.front().arrival_time < first_frame_timeout)) {
+  if (!awaited_tail_ || awaited_tail_->covers_run(*runs_.back()) ||
+      (!runs_.back()->data.fields.media_time &&
+       now - runs_.front()->arrival_time < first_frame_timeout)) {
     return std::nullopt;
   }
   UnpublishedInput input = copy_input(now, *awaited_tail_, awaited_tail_->locate_end(runs_), 0us);
@@ -68,8 +90,8 @@ std::optional<UnpublishedInput> InputHistory::poll_chain_end(TimePoint now) {
 }
 
 bool InputHistory::overlaps_chain(const std::vector<ChainLink>& chain) const {
-  const auto run = std::ranges::find_if(runs_, [](const TimedInput& candidate) {
-    return candidate.data.fields.media_time.has_value();
+  const auto run = std::ranges::find_if(runs_, [](const SharedRun& candidate) {
+    return candidate->data.fields.media_time.has_value();
   });
   auto link = std::ranges::lower_bound(chain, min_pattern_duration, {}, &ChainLink::depth);
   if (link != chain.end()) ++link;
@@ -77,7 +99,7 @@ bool InputHistory::overlaps_chain(const std::vector<ChainLink>& chain) const {
     return false;
   }
   const std::optional<MediaTime>& media_time = link->chunk->header.media_time;
-  return media_time && *media_time - run->data.fields.media_time.value() > 0us;
+  return media_time && *media_time - (*run)->data.fields.media_time.value() > 0us;
 }
 
 Duration InputHistory::get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
@@ -100,29 +122,32 @@ UnpublishedInput InputHistory::copy_input(TimePoint now, const ChainTail& tail,
   const TimePoint min_arrival_time =
       position ? infinite_past
                : tail.get_origin_time().value_or(infinite_future) + settings.max_chunk_duration;
-  std::vector<TimedInput> runs;
-  std::size_t offset = position ? position->offset : 0;
-  for (const auto& [arrival_time, data] : runs_) {
-    if ((offset == 0 || offset < data.bytes.size()) && arrival_time > min_arrival_time) {
-      runs.push_back({arrival_time, OwnedInputData{data.get_view().get_suffix(offset)}});
-    }
-    offset -= std::min(offset, data.bytes.size());
-  }
-  const bool is_contiguous = position && position->is_exact && tail.is_published();
-  if (runs.empty()) return {.is_contiguous = is_contiguous};
+  std::vector<InputSlice> slices = slice_runs(position ? position->offset : 0, SIZE_MAX);
+  std::erase_if(
+      slices, [&](const InputSlice& slice) { return slice.run->arrival_time <= min_arrival_time; });
+  const bool is_exact = position && position->is_exact && tail.is_published();
+  if (slices.empty()) return {.is_contiguous = is_exact};
 
-  const Duration budget = get_backlog_budget(settings);
-  const auto is_recent = [&](const TimedInput& run, Duration max_age) {
-    return run.arrival_time > late_time_ && now - run.arrival_time - delay <= max_age;
+  const auto get_input = [](const InputSlice& slice) {
+    return slice.run->data.get_view().get_suffix(slice.run->data.bytes.size() - slice.bytes.size());
   };
-  if (is_contiguous && is_recent(runs.front(), budget)) return {std::move(runs), true, delay};
+  const Duration budget = get_backlog_budget(settings);
+  const auto is_recent = [&](const InputSlice& slice, Duration max_age) {
+    const TimePoint arrival_time = slice.run->arrival_time;
+    return arrival_time > late_time_ && now - arrival_time - delay <= max_age;
+  };
+  const bool is_contiguous = is_exact && is_recent(slices.front(), budget);
   // Older input shortens the commit timeout, so with slow disks every new term could fail.
-  const auto first = std::ranges::find_if(runs, [&](const TimedInput& run) {
-    return is_recent(run, run.data.fields.is_random_access ? budget / 2 : 0us);
-  });
-  std::vector<TimedInput> live_runs{std::move_iterator{first}, std::move_iterator{runs.end()}};
-  runs.erase(first, runs.end());
-  return {std::move(live_runs), false, delay, std::move(runs)};
+  const auto first =
+      is_contiguous ? slices.begin() : std::ranges::find_if(slices, [&](const InputSlice& slice) {
+        return is_recent(slice, budget / 2) &&
+               (get_input(slice).is_random_access || is_recent(slice, 0us));
+      });
+  std::vector<TimedInput> live_runs;
+  for (auto slice = first; slice != slices.end(); ++slice)
+    live_runs.push_back({slice->run->arrival_time, OwnedInputData{get_input(*slice)}});
+  slices.erase(first, slices.end());
+  return {std::move(live_runs), is_contiguous, delay, std::move(slices)};
 }
 
 }  // namespace fogrelay::origin

@@ -8,19 +8,22 @@ namespace fogrelay::origin {
 
 // A shorter gap between two published chunks holds no late input.
 inline constexpr Duration min_late_gap = 500ms;
-// A leader stores the late input of a gap within this time.
-inline constexpr Duration late_storage_timeout = 12s;
+// A leader stores late input at this multiple of each track's mean rate.
+[[nodiscard]] double get_late_storage_ratio(const OriginConfig& config);
+// It so stores that of a gap within this time.
+[[nodiscard]] Duration get_late_storage_timeout(const OriginConfig& config);
 
 struct UnpublishedInput {
   std::vector<TimedInput> runs;
   bool is_contiguous = false;         // With the last chunk. If `runs` is empty, the next input is.
   Duration delay{};                   // To add to the arrival times; see InputDelayLine.
-  std::vector<TimedInput> late_runs;  // They precede `runs`, and are too late to send.
+  std::vector<InputSlice> late_runs;  // They precede `runs`, and are too late to send.
 };
 
 class InputHistory {
  public:
-  explicit InputHistory(const OriginConfig& config) : config_{config} {}  // Must outlive *this.
+  explicit InputHistory(const OriginConfig& config)  // `config` must outlive *this.
+      : config_{config}, late_storage_timeout_{get_late_storage_timeout(config)} {}
 
   void add_input(TimePoint now, const InputData& input);
   // The input since the newest published chunk, which arrived at `time`, is kept for longer.
@@ -36,7 +39,7 @@ class InputHistory {
                                                 bool is_input_continuous);
   // The input from the end of `tail` to the start of `successor`, which has one chunk. Empty unless
   // both have an exact position.
-  [[nodiscard]] Bytes copy_gap(ChainTail tail, ChainTail successor) const;
+  [[nodiscard]] std::vector<InputSlice> find_gap(ChainTail tail, ChainTail successor) const;
   // True if the input starts, in media time, before the bytes that ChainTail would search for.
   [[nodiscard]] bool overlaps_chain(const std::vector<ChainLink>& chain) const;
   // True while this origin's input has not passed the end of the chain, and must not be published.
@@ -51,6 +54,8 @@ class InputHistory {
     TimePoint end_time;
   };
 
+  [[nodiscard]] std::vector<InputSlice> slice_runs(std::size_t offset,
+                                                   std::size_t end_offset) const;
   [[nodiscard]] Duration get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
                                    bool is_input_continuous) const;
   [[nodiscard]] UnpublishedInput copy_input(TimePoint now, const ChainTail& tail,
@@ -58,7 +63,8 @@ class InputHistory {
                                             Duration delay) const;
 
   const OriginConfig& config_;
-  std::deque<TimedInput> runs_;
+  Duration late_storage_timeout_;
+  std::deque<SharedRun> runs_;
   TimePoint publication_time_ = infinite_future;
   std::deque<Pause> publication_pauses_;
   TimePoint late_time_ = infinite_past;

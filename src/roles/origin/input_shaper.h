@@ -11,16 +11,11 @@
 #include <deque>
 #include <functional>
 
-#include "base/stream/input_data.h"
 #include "policy/capacity.h"
 #include "roles/origin/input_clock.h"
+#include "roles/origin/input_slice.h"
 
 namespace fogrelay::origin {
-
-struct TimedInput {
-  TimePoint arrival_time;
-  OwnedInputData data;
-};
 
 class InputShaper {
  public:

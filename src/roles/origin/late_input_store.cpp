@@ -6,11 +6,11 @@
 namespace fogrelay::origin {
 namespace {
 
-constexpr double storage_rate_ratio = 8;  // To the track's mean rate.
 constexpr Duration burst_duration = 100ms;
 
-TokenBucket create_rate_limit(const TrackConfig& track, std::size_t max_payload_size) {
-  const double rate = storage_rate_ratio * track.contract.mean_rate.get_bytes_per_second();
+TokenBucket create_rate_limit(const TrackConfig& track, double rate_ratio,
+                              std::size_t max_payload_size) {
+  const double rate = rate_ratio * track.contract.mean_rate.get_bytes_per_second();
   return {rate, std::max(rate * to_seconds(burst_duration), static_cast<double>(max_payload_size))};
 }
 
@@ -32,18 +32,19 @@ LateInputStore::LateInputStore(const OriginConfig& config, ChunkLog& log, ChunkS
       next_sequence_{SequenceNumber::from_parts(epoch, 0)},
       max_payload_size_{get_max_unpacked_preamble_size(config.cluster->settings) /
                         config.payload_alignment * config.payload_alignment},
-      rate_limit_{create_rate_limit(track, max_payload_size_)} {}
+      rate_ratio_{get_late_storage_ratio(config)},
+      rate_limit_{create_rate_limit(track, rate_ratio_, max_payload_size_)} {}
 
-void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const InputData& input) {
-  // No record spans two chunks, so a lost chunk leaves the others readable.
-  if (format_ == TrackFormat::cmaf)
-    return append_bytes(open_draft(now, anchor, input.bytes.size()).payload, input.bytes);
+void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const InputSlice& input) {
   for (ByteView bytes = input.bytes; !bytes.empty();) {
-    Draft& draft = open_draft(now, anchor, 1);
+    // No record spans two chunks, so a lost chunk leaves the others readable.
+    const std::size_t min_size = format_ == TrackFormat::cmaf ? bytes.size() : 1;
+    Draft& draft = open_draft(now, anchor, min_size);
     const ByteView part =
-        bytes.first(std::min(bytes.size(), max_payload_size_ - draft.payload.size()));
-    draft.payload.insert(draft.payload.end(), part.begin(), part.end());
-    draft.media_time = input.media_time;
+        bytes.first(std::clamp(max_payload_size_ - draft.size, min_size, bytes.size()));
+    draft.slices.push_back({input.run, part});
+    draft.size += part.size();
+    draft.media_time = input.run->data.fields.media_time;
     bytes = bytes.subspan(part.size());
   }
 }
@@ -56,7 +57,8 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
     Bytes buffer;
     min_anchor = open_stored_chunk(chunks.rbegin()->second, buffer).value_or(LateContent{}).anchor;
   }
-  const auto end = std::ranges::upper_bound(chain, late_storage_timeout, {}, &ChainLink::depth);
+  const auto end =
+      std::ranges::upper_bound(chain, get_late_storage_timeout(config_), {}, &ChainLink::depth);
   for (auto index = end - chain.begin() - 1; index > 0; --index) {
     const auto link = chain.begin() + index;
     const ChainLink& successor = link[-1];
@@ -67,9 +69,10 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
       stored_links.assign(link, chain.end());
       for (ChainLink& stored_link : stored_links) stored_link.depth -= link->depth;
     }
-    const Bytes gap = history.copy_gap({config_, stored_links, std::nullopt},
-                                       {config_, {successor}, std::nullopt});
-    add_input(now, link->sequence, {.bytes = gap});
+    for (const InputSlice& slice : history.find_gap({config_, stored_links, std::nullopt},
+                                                    {config_, {successor}, std::nullopt})) {
+      add_input(now, link->sequence, slice);
+    }
   }
   if (chain.empty()) return;
   const SequenceNumber anchor = chain.front().sequence;
@@ -89,7 +92,7 @@ std::optional<LateContent> LateInputStore::open_stored_chunk(const LoggedChunk& 
 LateInputStore::Draft& LateInputStore::open_draft(TimePoint now, SequenceNumber anchor,
                                                   std::size_t min_free_size) {
   if (drafts_.empty() || drafts_.back().anchor != anchor ||
-      drafts_.back().payload.size() + min_free_size > max_payload_size_) {
+      drafts_.back().size + min_free_size > max_payload_size_) {
     drafts_.push_back({anchor, now});
   }
   return drafts_.back();
@@ -102,8 +105,8 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
     const Duration age = now - draft.creation_time;
     if (drafts_.size() == 1 && age < settings.max_chunk_duration) return;
     // The age bounds the queue of a stream that is far above its declared rate.
-    if (!rate_limit_.try_consume_tokens(now, static_cast<double>(draft.payload.size())) &&
-        age < scale_duration(log_retention, 1 / storage_rate_ratio)) {
+    if (!rate_limit_.try_consume_tokens(now, static_cast<double>(draft.size)) &&
+        age < scale_duration(log_retention, 1 / rate_ratio_)) {
       return;
     }
     TrackLog& log = log_.open_track(track_id_);
@@ -118,9 +121,12 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
     next_offsets_.erase(next_offsets_.begin(), next_offsets_.lower_bound(draft.anchor));
     std::uint64_t& offset = next_offsets_[draft.anchor];
     const LatePreamble preamble = encode_late_preamble(draft.anchor, offset);
-    offset += draft.payload.size();
+    offset += draft.size;
+    Bytes payload;
+    payload.reserve(draft.size);
+    for (const InputSlice& slice : draft.slices) append_bytes(payload, slice.bytes);
     chunk.sealed_chunk = seal_chunk(
-        chunk.header, preamble, draft.payload, config_.keys->derive_content_key(track_id_, key_id),
+        chunk.header, preamble, payload, config_.keys->derive_content_key(track_id_, key_id),
         derive_signing_key(config_.keys->get_chunk_generation(key_id).signing_seed.value()));
     server_.push_chunks(now, Audience::origins, {&chunk});
     log.add_chunk(now, std::move(chunk));

@@ -17,7 +17,7 @@ class LateInputStore {
                  const TrackConfig& track, std::uint32_t epoch);
 
   // `input` follows the chunk `anchor`, and any earlier late input with that anchor.
-  void add_input(TimePoint now, SequenceNumber anchor, const InputData& input);
+  void add_input(TimePoint now, SequenceNumber anchor, const InputSlice& input);
   // Queues the late input that earlier terms had yet to store for the recent gaps of `chain`, which
   // is newest first. Call it before add_input.
   void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const InputHistory& history);
@@ -31,7 +31,8 @@ class LateInputStore {
   struct Draft {
     SequenceNumber anchor;
     TimePoint creation_time;
-    Bytes payload;
+    std::vector<InputSlice> slices;
+    std::size_t size = 0;
     std::optional<MediaTime> media_time;
   };
   struct StoredInput {
@@ -51,6 +52,7 @@ class LateInputStore {
   TrackFormat format_;
   SequenceNumber next_sequence_;
   std::size_t max_payload_size_;
+  double rate_ratio_;
   TokenBucket rate_limit_;  // In bytes.
   std::deque<Draft> drafts_;
   std::map<SequenceNumber, std::uint64_t> next_offsets_;  // By anchor. Zero for any other.

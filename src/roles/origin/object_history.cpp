@@ -12,8 +12,9 @@ namespace {
 constexpr Duration max_replay_duration = 6s;
 // Two origins release the same record, or detect the same restart, at most this far apart.
 constexpr Duration max_input_skew = 6s;
-constexpr Duration history_duration = 15s;
-constexpr Duration chain_duration = 2 * history_duration;
+// A takeover from a leader that lacks one representation comes up to two segments later.
+constexpr Duration history_duration = 30s;
+constexpr Duration chain_duration = history_duration + 2 * max_input_skew;
 constexpr Duration overlap_poll_interval = 250ms;  // Each poll decrypts max_input_skew of chunks.
 
 }  // namespace
@@ -47,7 +48,7 @@ bool ObjectHistory::poll_overlap(TimePoint now, const std::vector<ChainLink>& ch
 bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain) {
   term_start_time_ = now;
   published_objects_ = {config_, chain, chain_duration};
-  replay_count_ = 0;
+  replay_count_ = omitted_count_ = 0;
   if (chain.empty()) return false;
   const auto is_published = [this](const Run& run) {
     return published_objects_.contains_record(run.get_record());
@@ -76,7 +77,14 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
     }));
   }
   replay_count_ = static_cast<std::size_t>(runs_.end() - start);
-  if (has_overlap(published_objects_)) return !is_replay_late_;
+  if (has_overlap(published_objects_)) {
+    const RunIterator first_omitted = std::find_if(runs.begin(), start, [&](const Run& run) {
+      return config_.get_wall_time(run.arrival_time) >= published_objects_.get_gap_wall_time() &&
+             is_unpublished(run);
+    });
+    omitted_count_ = static_cast<std::size_t>(start - find_start(first_omitted));
+    return !is_replay_late_;
+  }
   // No common bytes show that the chain is of the packager's present run, so names may recur.
   published_objects_ = {};
   return false;
@@ -85,7 +93,17 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
 void ObjectHistory::replay_input(TimePoint now) {
   // Older input would miss its deadline. The viewer's player has a buffer of its own.
   const TimePoint min_arrival_time = now - get_backlog_budget(config_.cluster->settings) / 2;
-  for (const Run& run : runs_ | std::views::drop(runs_.size() - std::exchange(replay_count_, 0))) {
+  const RunIterator start =
+      runs_.end() - static_cast<std::ptrdiff_t>(std::exchange(replay_count_, 0));
+  // Later versions of the documents are published.
+  for (const Run& run : std::ranges::subrange{
+           start - static_cast<std::ptrdiff_t>(std::exchange(omitted_count_, 0)), start}) {
+    InputData input = run.data.get_view();
+    input.is_late = true;
+    if (find_end_offset(run.get_record()) || run.get_record().kind == RecordKind::announcement)
+      release_unpublished_part(run.arrival_time, input);
+  }
+  for (const Run& run : std::ranges::subrange{start, runs_.cend()}) {
     InputData input = run.data.get_view();
     input.is_late |= is_replay_late_;
     release_unpublished_part(std::max(run.arrival_time, min_arrival_time), input);
@@ -133,7 +151,7 @@ void ObjectHistory::release_unpublished_part(TimePoint arrival_time, InputData i
     append_object_record(remainder, record.remove_prefix(size));
     input.bytes = remainder;
   }
-  if (input.is_late) return listener_.handle_late_input(input);
+  if (input.is_late) return listener_.handle_late_input({share_input(arrival_time, input)});
   listener_.handle_live_input(arrival_time, input);
 }
 

@@ -2,8 +2,8 @@
 
 #include <stdexcept>
 
-#include "base/token_bucket.h"
 #include "roles/origin/commit_monitor.h"
+#include "roles/origin/input_rate_limiter.h"
 #include "roles/origin/ladder_monitor.h"
 #include "roles/origin/leadership.h"
 #include "roles/origin/logging.h"
@@ -18,6 +18,8 @@ namespace {
 constexpr Duration max_live_chunk_age = 1s;
 constexpr Duration tick_interval = peer_poll_interval;
 constexpr Duration cleanup_interval = 1s;
+// In one tick. Changes are announced, so a poll only replaces a lost message.
+constexpr std::size_t max_poll_count = 48;
 // A shorter pause of the process affects neither the input's measurement nor the election.
 constexpr Duration min_stall_duration = tick_interval + 100ms;
 // A logged wall time is only as good as the clock was across the restart.
@@ -35,6 +37,7 @@ std::vector<Address> get_peer_addresses(const OriginConfig& config) {
 struct Term {
   std::uint32_t epoch = 0;
   TimePoint clock_zero_time;
+  std::size_t started_ladder_count = 0;
 };
 
 class OriginNode final : public Origin, private OriginClientListener, private ChunkServerOwner {
@@ -94,9 +97,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void handle_input(TimePoint now, TrackId track_id, InputData input) override {
     now_ = now;
     TrackPublisher& publisher = get_publisher(track_id);
-    if (!rate_limit_.try_consume_tokens(now, static_cast<double>(input.bytes.size()))) {
+    if (!rate_limiter_.admit_input(now, publisher.get_input().get_track(), input.bytes.size()))
       return publisher.get_input().discard_input(now, input);
-    }
     input.keyframe_pts = input.switch_point;
     LadderMonitor& ladder = ladders_[ladder_indices_.at(track_id)];
     if (!input.has_video && ladder.is_stopped(now, track_id))
@@ -105,7 +107,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       input.switch_point.reset();
     }
     publisher.add_input(now, input);
-    if (log_.get_next_timeout() <= now) advance_state(now);
+    if (log_.get_track(track_id).has_unwritten_chunks() && log_.get_next_timeout() <= now)
+      advance_state(now);
   }
 
   void shut_down(TimePoint now) override {
@@ -286,8 +289,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       ladder.update_renditions(now, peers_.get_catalog_store().get_catalog(),
                                leadership_.expects_takeover(now));
     }
+    const std::vector<TrackId> track_ids = select_polled_tracks();
+    changed_track_ids_.insert(track_ids.begin(), track_ids.end());
     for (std::size_t index = 0; index < peers_.get_links().size(); ++index) {
-      for (const auto& [track_id, log] : log_.get_tracks()) {
+      for (const TrackId track_id : track_ids) {
         peers_.send_poll(now, index,
                          {.kind = OriginClientKind::origin,
                           .range_cursor = pager_.get_cursor(index, track_id),
@@ -301,6 +306,17 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     cleanup_time_ = now + cleanup_interval;
     log_.remove_expired_chunks(now);
     server_.get_channels().close_idle_channels(now);
+  }
+
+  std::vector<TrackId> select_polled_tracks() {
+    const std::map<TrackId, TrackLog>& tracks = log_.get_tracks();
+    std::vector<TrackId> track_ids;
+    for (auto entry = tracks.upper_bound(poll_cursor_);
+         track_ids.size() < std::min(tracks.size(), max_poll_count); ++entry) {
+      if (entry == tracks.end()) entry = tracks.begin();
+      track_ids.push_back(poll_cursor_ = entry->first);
+    }
+    return track_ids;
   }
 
   // Updates the stream clock and the catalog. Each epoch has a catalog of its own, because an
@@ -330,14 +346,17 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   // Runs after each event that can change the role or commit a chunk.
   void advance_state(TimePoint now) {
     advance_time_ = infinite_future;
-    std::set<TrackId> changed_track_ids = log_.process_writes(now);
+    std::set<TrackId> announced_track_ids = log_.process_writes(now);
+    changed_track_ids_.insert(announced_track_ids.begin(), announced_track_ids.end());
     update_role(now);
-    for (auto& [track_id, publisher] : publishers_) {
-      for (const LoggedChunk* chunk : publisher.publish_chunks(now)) {
+    for (const TrackId track_id : std::exchange(changed_track_ids_, {})) {
+      TrackPublisher* publisher = find_value(publishers_, track_id);
+      if (publisher == nullptr) continue;
+      for (const LoggedChunk* chunk : publisher->publish_chunks(now)) {
         ++published_count_;
         publication_delay_ =
             now - peers_.get_clocks().find_origin_time(chunk->header).value_or(now);
-        changed_track_ids.insert(track_id);
+        announced_track_ids.insert(track_id);
       }
     }
     const OriginStatus status = leadership_.get_status(now);
@@ -345,7 +364,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (std::exchange(announced_summary_, summary) != summary) {
       return server_.announce_status(now, Audience::origins);
     }
-    for (const TrackId track_id : changed_track_ids) {
+    for (const TrackId track_id : announced_track_ids) {
       server_.announce_status(now, Audience::origins, track_id);
     }
   }
@@ -355,7 +374,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         .input_duration = Duration::max(),
         .commit_stall_duration = commit_monitor_.get_stall_duration(now, leadership_.get_epoch()),
         .is_storage_healthy = log_.is_healthy(now),
-        .has_caught_up = replicate_chunks(now, log_, pager_, peers_)};
+        .has_caught_up =
+            replicator_.replicate_chunks(now, log_, pager_, peers_, changed_track_ids_)};
     bool has_expired_chunk = false;
     for (auto& [track_id, publisher] : publishers_) {
       if (publisher.get_input().has_input(now)) {
@@ -379,8 +399,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
                                         : "a chunk was not durable in time");
     }
     if (leadership_.get_role() != OriginRole::leader) end_term();
-    if (leadership_.get_role() == OriginRole::candidate && has_fenced_earlier_epochs())
+    if (leadership_.get_role() == OriginRole::candidate && has_fenced_earlier_epochs()) {
       start_term(now);
+    } else if (term_ && term_->started_ladder_count < ladders_.size()) {
+      start_next_ladder(now);
+    }
   }
 
   // An origin that has lost its disk votes with a single peer, so that the stream continues. The
@@ -430,16 +453,23 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void start_term(TimePoint now) {
     term_ = Term{leadership_.get_epoch(), now - initial_stream_time};
     for (auto& [stream_name, timeline] : timelines_) timeline.start_term();
-    std::map<std::size_t, std::vector<TrackPublisher*>> publishers_by_ladder;
-    for (auto& [track_id, publisher] : publishers_) {
-      publisher.start_term(now, term_->epoch, term_->clock_zero_time);
-      publishers_by_ladder[ladder_indices_.at(track_id)].push_back(&publisher);
-    }
-    for (const auto& [index, renditions] : publishers_by_ladder) {
-      TrackPublisher::replay_inputs(now, renditions);
-    }
+    start_next_ladder(now);
     leadership_.activate_epoch();
     announce_term(now);
+  }
+
+  // One stream in each step, so that the origin answers its peers in between.
+  void start_next_ladder(TimePoint now) {
+    Term& term = term_.value();
+    std::vector<TrackPublisher*> renditions;
+    for (auto& [track_id, publisher] : publishers_) {
+      if (ladder_indices_.at(track_id) != term.started_ladder_count) continue;
+      publisher.start_term(now, term.epoch, term.clock_zero_time);
+      renditions.push_back(&publisher);
+      changed_track_ids_.insert(track_id);
+    }
+    TrackPublisher::replay_inputs(now, renditions);
+    if (++term.started_ladder_count < ladders_.size()) advance_time_ = now;
   }
 
   void end_term() {
@@ -485,7 +515,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       log_.add_checkpoint(status.track_id, chain_kinds[index], status.checkpoints[index]);
     pager_.handle_status(link_index, status, log);
     commit_monitor_.handle_status(now, status, log);
-    advance_time_ = now;
+    mark_change(now, status.track_id);
   }
 
   void add_records(TimePoint now, const std::vector<Bytes>& signed_records, RecordState state,
@@ -505,7 +535,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       if (state == RecordState::committed)
         observe_publication(now, record->track_id, record->predecessor);
       log_.add_record(*record, state);
+      mark_change(now, record->track_id);
     }
+  }
+
+  void mark_change(TimePoint now, TrackId track_id) {
+    changed_track_ids_.insert(track_id);
     advance_time_ = now;
   }
 
@@ -537,7 +572,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (origin_time && now - *origin_time < max_live_chunk_age) follow_match(header.track_id);
     const Duration wall_time = origin_time ? config_.get_wall_time(*origin_time) : 0us;
     log_.open_track(header.track_id).add_chunk(now, {header, wall_time, std::move(sealed_chunk)});
-    advance_time_ = now;
+    mark_change(now, header.track_id);
   }
 
   // True if the edge has more of this term's epoch than this process can have sent it.
@@ -582,7 +617,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
       status.sealed_sequence = publisher->get_sealed_sequence();
-      if (term_) {
+      if (publisher->has_term()) {
         status.chain_end = {publisher->get_chain_end(), now - leadership_.get_quorum_time(now)};
       }
     }
@@ -625,11 +660,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   OriginClient peers_;
   ChunkServer server_;
   RangePager pager_;
+  Replicator replicator_;
   CommitMonitor commit_monitor_;
   WallClockElection wall_clock_election_;
   Leadership leadership_;
-  TokenBucket rate_limit_{max_input_rate.get_bytes_per_second(),
-                          max_input_rate.get_bytes_per_second()};
+  InputRateLimiter rate_limiter_;
   std::map<std::string, TimelineSequencer> timelines_;  // By stream name.
   std::map<TrackId, TrackPublisher> publishers_;        // None for a track that is only replicated.
   std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
@@ -646,7 +681,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;
   TimePoint now_;
   TimePoint tick_time_;
-  // advance_state visits every track, so a batch of peers' messages shares one call.
+  TrackId poll_cursor_{UINT16_MAX};
+  // For the next call of advance_state, which a batch of peers' messages shares.
+  std::set<TrackId> changed_track_ids_;
   TimePoint advance_time_ = infinite_future;
   TimePoint cleanup_time_;
   Duration publication_delay_{};

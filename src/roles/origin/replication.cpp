@@ -96,20 +96,30 @@ bool RangePager::has_copied_all_pages(std::size_t link_index, TrackId track_id) 
   return entry != listings_.end() && entry->second.is_copied;
 }
 
-bool replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
-                      OriginClient& client) {
+bool Replicator::replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
+                                  OriginClient& client, const std::set<TrackId>& track_ids) {
   bool has_caught_up = true;
   // A standby is asked first, because the leader's send queue delays every viewer.
   for (const bool is_leader : {false, true}) {
     for (std::size_t index = 0; index < client.get_links().size(); ++index) {
       const OriginLink& link = client.get_links()[index];
+      if (!link.is_responsive(now)) links_.erase(index);
       if (!link.is_responsive(now) || (link.status.role == OriginRole::leader) != is_leader)
         continue;
-      for (const auto& [track_id, track] : log.get_tracks()) {
+      auto& [generation, copied_ids] = links_[index];
+      if (std::exchange(generation, link.status_generation) != link.status_generation)
+        copied_ids.clear();
+      for (const TrackId track_id : track_ids) {
         const OriginStatus* status = link.find_track_status(track_id);
-        has_caught_up &= status != nullptr && replicate_track(now, track, index, *status, client) &&
-                         pager.has_copied_all_pages(index, track_id);
+        if (status != nullptr &&
+            replicate_track(now, log.get_track(track_id), index, *status, client) &&
+            pager.has_copied_all_pages(index, track_id)) {
+          copied_ids.insert(track_id);
+        } else {
+          copied_ids.erase(track_id);
+        }
       }
+      has_caught_up &= copied_ids.size() == log.get_tracks().size();
     }
   }
   return has_caught_up;

@@ -27,9 +27,20 @@ class RangePager {
   std::map<std::pair<std::size_t, TrackId>, Listing> listings_;
 };
 
-// Starts downloads of the missing chunks, newest first, up to a window. Returns true if nothing
-// that the responsive origins have published is missing, apart from their newest few chunks.
-bool replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
-                      OriginClient& client);
+class Replicator {
+ public:
+  // Starts downloads of the missing chunks of `track_ids`, newest first, up to a window. They must
+  // include each track with a new status or chunk. Returns true if nothing that the responsive
+  // origins have published of any track is missing, apart from their newest few chunks.
+  bool replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
+                        OriginClient& client, const std::set<TrackId>& track_ids);
+
+ private:
+  struct Link {
+    std::uint32_t status_generation = 0;
+    std::set<TrackId> copied_track_ids;
+  };
+  std::map<std::size_t, Link> links_;  // The responsive ones, by index.
+};
 
 }  // namespace fogrelay::origin

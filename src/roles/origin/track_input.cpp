@@ -23,7 +23,7 @@ TrackInput::TrackInput(const OriginConfig& config, TrackConfig track, InputListe
               std::bind_front(&InputListener::handle_live_input, &listener),
               [this](TimePoint arrival_time, const InputData& input) {
                 history_.mark_late_input(arrival_time);
-                listener_.handle_late_input(input);
+                listener_.handle_late_input({share_input(arrival_time, input)});
               }} {
   if (config.get_format(track_) == TrackFormat::cmaf) objects_.emplace(config, listener);
 }
@@ -76,9 +76,9 @@ void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {
   listener_.handle_continuation(input.is_contiguous);
   if (objects_) return objects_->replay_input(now);
   std::size_t late_size = 0;
-  for (const TimedInput& run : input.late_runs) {
-    listener_.handle_late_input(run.data.get_view());
-    late_size += run.data.bytes.size();
+  for (const InputSlice& run : input.late_runs) {
+    listener_.handle_late_input(run);
+    late_size += run.bytes.size();
   }
   discarded_size_ += late_size;
   if (late_size > 0) log_discard(fmt::format("a new term is too late to send {} bytes", late_size));

@@ -176,7 +176,8 @@ SequenceSet TrackLog::find_abandoned_sequences() const {
   return sequences;
 }
 
-std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last) const {
+std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last,
+                                             Duration max_depth) const {
   std::vector<ChainLink> chain;
   Duration depth{};
   Duration elapsed{};  // Bounds `depth`, because a file can be sent faster than real time.
@@ -190,6 +191,7 @@ std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceN
                    .value_or(std::min(interval, settings.max_chunk_duration));
     }
     chain.push_back({sequence, chunk, std::min(depth, elapsed)});
+    if (chain.back().depth > max_depth) break;
     if (chunk == nullptr || chunk->header.predecessor >= sequence) {
       sequence = find_newest_before(sequence);
       continue;

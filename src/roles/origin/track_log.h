@@ -73,9 +73,10 @@ class TrackLog {
     return history_.find_last_before(epoch);
   }
   // The chain that ends at `last`, newest first, as far as it has not expired. After a missing
-  // chunk, it continues at the newest one before that.
-  [[nodiscard]] std::vector<ChainLink> trace_chain(const Settings& settings,
-                                                   SequenceNumber last) const;
+  // chunk, it continues at the newest one before that. It ends with the first link beyond
+  // `max_depth`.
+  [[nodiscard]] std::vector<ChainLink> trace_chain(const Settings& settings, SequenceNumber last,
+                                                   Duration max_depth = Duration::max()) const;
   // The newest chunk that may have been published. It follows every published chunk if this log
   // has the chunks of a majority of the origins.
   [[nodiscard]] SequenceNumber find_chain_end(const Settings& settings) const;

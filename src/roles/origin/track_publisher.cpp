@@ -48,7 +48,7 @@ void TrackPublisher::handle_live_input(TimePoint arrival_time, const InputData& 
   term_->chunker.add_input(arrival_time, input, draft_handler_);
 }
 
-void TrackPublisher::handle_late_input(const InputData& input) {
+void TrackPublisher::handle_late_input(const InputSlice& input) {
   if (!term_) return;
   term_->chunker.add_input(now_, {.is_discontinuity = true}, draft_handler_);
   term_->late_input.add_input(now_, term_->predecessor, input);
@@ -60,9 +60,16 @@ void TrackPublisher::handle_continuation(bool is_contiguous) {
 
 // A term that cannot commit must not add to the load of a slow or full disk.
 void TrackPublisher::store_late_input(TimePoint now) {
-  const LoggedChunk* chunk = services_.log.find_chunk(services_.log.get_published_sequence());
-  if (!term_ || chunk == nullptr || chunk->header.sequence < term_->first_sequence) return;
-  term_->late_input.store_chunks(now, term_->clock_zero_time, chunk->header.key_id);
+  if (!term_) return;
+  const IndexRecord* span = services_.chunk_log.get_index_log()
+                                .get_index()
+                                .get_chain(input_.get_track().id)
+                                .find_newest_record();
+  if (span == nullptr || span->first_sequence < term_->first_sequence) return;
+  // Without input, the span is all that the term commits.
+  if (services_.log.get_published_sequence() < term_->first_sequence && input_.has_input(now))
+    return;
+  term_->late_input.store_chunks(now, term_->clock_zero_time, span->key_id);
 }
 
 void TrackPublisher::add_input(TimePoint now, const InputData& input) {
@@ -284,7 +291,8 @@ void TrackPublisher::observe_publication(SequenceNumber sequence) {
 
 bool TrackPublisher::can_continue_chain(TimePoint now) {
   const TrackLog& log = services_.log;
-  return input_.can_continue_chain(now, log.trace_chain(settings_, log.get_published_sequence()));
+  return input_.can_continue_chain(now, log.trace_chain(settings_, log.get_published_sequence(),
+                                                        get_max_chain_distance(services_.config)));
 }
 
 bool TrackPublisher::has_expired_chunk(TimePoint now) const {

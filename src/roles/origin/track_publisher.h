@@ -58,6 +58,7 @@ class TrackPublisher final : private InputListener {
   [[nodiscard]] bool can_continue_chain(TimePoint now);
   // True if the term must end, because one of its chunks was not committed in time.
   [[nodiscard]] bool has_expired_chunk(TimePoint now) const;
+  [[nodiscard]] bool has_term() const { return term_.has_value(); }
   // The newest chunk that is published, or that this term has inherited.
   [[nodiscard]] SequenceNumber get_chain_end() const;
   // This term's newest chunk. Not set if there is none.
@@ -85,7 +86,7 @@ class TrackPublisher final : private InputListener {
     std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
   void handle_live_input(TimePoint arrival_time, const InputData& input) override;
-  void handle_late_input(const InputData& input) override;
+  void handle_late_input(const InputSlice& input) override;
   void handle_continuation(bool is_contiguous) override;
   void store_late_input(TimePoint now);
   [[nodiscard]] UnpublishedInput find_unpublished_input();

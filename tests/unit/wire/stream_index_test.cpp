@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
+#include "base/random.h"
 #include "wire/channel_packet.h"
 #include "wire/codec.h"
 
@@ -139,6 +142,27 @@ TEST_F(StreamIndexTest, RejectsAlteredRecordsAndThoseOfAnotherTrack) {
         client.apply_update({.track_id = track_id, .signed_records = {altered_bytes}}, keys));
   }
   EXPECT_FALSE(client.apply_update({.track_id = {4}, .signed_records = {signed_bytes}}, keys));
+}
+
+TEST(RecordChainTest, FindsTheNewestHoleAfterInsertionsInAnyOrder) {
+  constexpr std::uint32_t record_count = 2 * get_max_record_count(ChainKind::period);
+  std::vector<std::uint32_t> indices(record_count);
+  std::iota(indices.begin(), indices.end(), 2);
+  Random random{expand_test_seed(1)};
+  for (std::size_t count = indices.size(); count > 1; --count)
+    std::swap(indices[count - 1], indices[random.generate_integer() % count]);
+  RecordChain chain;
+  for (const std::uint32_t index : indices) {
+    chain.add_record({{.kind = ChainKind::period,
+                       .id = make_sequence(1, index),
+                       .previous_id = make_sequence(1, index - 1),
+                       .first_sequence = make_sequence(1, index)}});
+    RecordId missing_id = chain.get_committed_id();
+    while (chain.get_records().contains(missing_id)) --missing_id.value;
+    const bool is_complete = chain.get_records().size() == record_count / 2 &&
+                             missing_id < chain.get_records().begin()->first;
+    ASSERT_EQ(chain.find_missing_id(), is_complete ? RecordId{} : missing_id) << index;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "drivers/posix/file_descriptor.h"
@@ -38,6 +39,19 @@ TEST(PlayOutputTest, EndOfAMatchLeavesNoTruncatedFrameInARecording) {
     output.finish_output();
     EXPECT_EQ(std::filesystem::file_size(path), tables.size() + keyframe.size()) << has_ladder;
   }
+}
+
+TEST(PlayOutputTest, RestartKeepsTheEarlierEventsAndStartsANewLine) {
+  const posix::FileDescriptor file(memfd_create("events.jsonl", 0));
+  const std::string path = "/proc/self/fd/" + std::to_string(file.get_value());
+  std::ofstream{path} << "{\"event\": \"skip\"}\n{\"ev";
+  for (int count = 0; count < 2; ++count)
+    PlayOutput({.events_path = path}).report_notice(PlayerNotice::ended, {});
+  std::ifstream input{path};
+  std::vector<std::string> prefixes;
+  for (std::string line; std::getline(input, line);) prefixes.push_back(line.substr(0, 15));
+  EXPECT_EQ(prefixes, (std::vector<std::string>{R"({"event": "skip)", R"({"ev)",
+                                                R"({"event": "ende)", R"({"event": "ende)"}));
 }
 
 // Returns what a PlayOutput writes into a pipe, whose path it gets in the member `path`.

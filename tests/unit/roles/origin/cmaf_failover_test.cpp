@@ -348,6 +348,16 @@ TEST_F(CmafFailoverTest, InputOfALongFailoverIsStored) {
   expect_exact_objects(read_late_input(2));
 }
 
+TEST_F(CmafFailoverTest, SuccessorStoresTheVideoThatTheLeaderHasLackedForLong) {
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);
+  downloads[0][0].delay = 1h;
+  cluster.run_for(16s);
+  ASSERT_EQ(cluster.get_leader_index(), 0U);
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(true);
+  cluster.run_for(10s);
+  expect_exact_objects(read_late_input(2));
+}
+
 TEST_F(CmafFailoverTest, InputThatTheIngestMarksAsLateIsStoredButNotSent) {
   late_origin_indices = {0};
   cluster.run_for(400ms);

@@ -1,5 +1,6 @@
 // Origins whose own logs fill their disks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -102,6 +103,20 @@ TEST_P(FullDiskTest, KeepsTheNewestChunkIfNoRemovalFreesSpace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OriginCounts, FullDiskTest, testing::Values(1, 3));
+
+// journal/bugs/late-input-fills-the-disk.md
+TEST(LateInputDiskTest, OpenBugLateInputFitsIntoTheSpaceOfThePublishedChunks) {
+  TestCluster cluster{{.origin_count = 3, .edge_count = 0}};
+  for (const std::size_t index : {0, 1, 2})
+    cluster.get_host(index).disk.set_capacity(38'000'000 + (8 << 20));
+  cluster.run_for(3s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, true);
+  cluster.run_for(50s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, false);
+  cluster.run_for(55s);
+  const Duration age = cluster.now - cluster.get_published_chunks().back()->input_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(age, 2s), "age");
+}
 
 }  // namespace
 }  // namespace fogrelay::origin

@@ -29,11 +29,10 @@ class InputFailoverTest : public testing::Test {
     });
   }
 
-  // The origin's late chunks have the size of each gap between two published chunks.
-  void expect_stored_input(std::size_t origin_index, TimePoint start_time = {}) {
+  LateInput read_late_input(std::size_t origin_index) {
     const LogCopy copy = cluster.read_log(origin_index, get_late_track_id({}), true);
-    ASSERT_EQ(copy.error + copy.warning, "");
-    ASSERT_FALSE(copy.sealed_chunks.empty());
+    EXPECT_EQ(copy.error + copy.warning, "");
+    EXPECT_FALSE(copy.sealed_chunks.empty());
     LateInput late_input;
     Bytes buffer;
     for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
@@ -41,6 +40,12 @@ class InputFailoverTest : public testing::Test {
       const ContentKey key = cluster.keys->derive_content_key(header.track_id, header.key_id);
       late_input.add_chunk(open_late_chunk(sealed_chunk, key, buffer).value());
     }
+    return late_input;
+  }
+
+  // The origin's late chunks have the size of each gap between two published chunks.
+  void expect_stored_input(std::size_t origin_index, TimePoint start_time = {}) {
+    const LateInput late_input = read_late_input(origin_index);
     const auto chunks = cluster.get_published_chunks();
     for (std::size_t index = 0; index + 1 < chunks.size(); ++index) {
       const RecordedChunk& chunk = *chunks[index];
@@ -157,6 +162,20 @@ TEST_F(InputFailoverTest, InputOfALongFailoverIsStored) {
   cluster.run_for(10s);
   EXPECT_EQ(count_discontinuities(), 1);
   expect_stored_input(2);
+}
+
+TEST_F(InputFailoverTest, InputThatEndsDuringAFailoverIsStored) {
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, true);
+  cluster.run_for(6s);
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
+  const std::uint64_t end_offset = cluster.tracks.at({}).input_offset;
+  cluster.run_for(2s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, false);
+  cluster.run_for(5s);
+  const RecordedChunk& last = *cluster.get_published_chunks().back();
+  EXPECT_EQ(last.input_offset + last.payload.size() +
+                read_late_input(2).copy_gap(last.header.sequence, std::nullopt).size(),
+            end_offset);
 }
 
 class RandomInputFaultTest : public InputFailoverTest, public testing::WithParamInterface<int> {};

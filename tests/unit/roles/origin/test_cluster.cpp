@@ -312,8 +312,14 @@ void TestCluster::handle_published_chunk(TimePoint /*now*/, TrackId track_id,
   if (chunk.publication_time) return;
   chunk.publication_time = now;
   // A new leader cannot know whether its predecessor has published a chunk, however old that is.
-  const auto& chunks = tracks.at(track_id).sealed_chunks;
-  if (sequence.get_epoch() < chunks.rbegin()->first.get_epoch()) return;
+  const auto is_in_chunk_epoch = [&](const auto& host) {
+    return host->origin && !host->is_paused &&
+           host->get_metric("origin_epoch") == sequence.get_epoch();
+  };
+  if (sequence.get_epoch() < tracks.at(track_id).sealed_chunks.rbegin()->first.get_epoch() ||
+      std::ranges::none_of(hosts_, is_in_chunk_epoch)) {
+    return;
+  }
   EXPECT_LT(now - chunk.input_time, options.settings.playout_deadline + stall_duration)
       << "published late at " << to_seconds(now.time_since_epoch());
 }
