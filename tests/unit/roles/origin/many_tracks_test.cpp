@@ -12,7 +12,7 @@ TEST(ManyTracksTest, EncoderAboveTheTotalLimitCostsNoOtherTrackItsInput) {
                        .input_rate = Bitrate::from_mbps(1),
                        .other_tracks = {{{1}, {Bitrate::from_mbps(1)}, "other"}}}};
   cluster.tracks.at({1}).origins_without_input = {0};
-  cluster.stall_duration = 2s;  // For the backlog of the second track.
+  cluster.stall_duration = 4s;  // For the backlog of the second track.
   cluster.run_for(2s);
   TestHost& host = cluster.get_host(0);
   const Bytes bytes(1000);
@@ -21,6 +21,8 @@ TEST(ManyTracksTest, EncoderAboveTheTotalLimitCostsNoOtherTrackItsInput) {
     for (int count = 0; count < 2000; ++count)
       host.origin->handle_input(host.get_local_time(), {1}, {.bytes = bytes, .has_video = false});
   };
+  cluster.run_for(1500ms);
+  host.modify_input = {};
   cluster.run_for(1500ms);
   EXPECT_GT(host.get_metric("origin_discarded_input_bytes_total"), 0);
   for (const RecordedChunk* chunk : cluster.get_published_chunks(TrackId{}))
