@@ -34,7 +34,9 @@ void ProgramStore::accept_manifest(const config::UpdateManifest& manifest) {
 }
 
 bool ProgramStore::needs_program(const std::string& hash) const {
-  return hash != state_.selected_hash && state_.failed_serial != state_.serial;
+  const bool has_failed = state_.failed_serial == state_.serial &&
+                          (state_.failed_hash.empty() || state_.failed_hash == hash);
+  return hash != state_.selected_hash && !has_failed;
 }
 
 bool ProgramStore::has_program(const std::string& hash) const {
@@ -57,7 +59,6 @@ void ProgramStore::add_program(std::string_view program) const {
 void ProgramStore::select_program(const std::string& hash, Duration ready_timeout) {
   State state = state_;
   if (!get_ready_timeout()) state.previous_hash = state.selected_hash;
-  if (state.previous_hash == hash) state.previous_hash = installed_hash_;
   state.selected_hash = hash;
   state.start_count = 0;
   state.ready_timeout_s = hash == installed_hash_ ? 0 : ready_timeout / 1s;
@@ -75,7 +76,8 @@ std::optional<std::filesystem::path> ProgramStore::record_start() {
       std::filesystem::permissions(path, std::filesystem::perms::owner_all);
       State state = state_;
       ++state.start_count;
-      write_state(state);
+      // A program on trial may crash the system, so its start must be on the disk.
+      get_ready_timeout() ? write_state(state) : force_state(state);
       return path;
     } catch (const std::runtime_error& error) {
       roll_back(error.what());
@@ -87,7 +89,7 @@ std::optional<std::filesystem::path> ProgramStore::record_start() {
 void ProgramStore::clear_start_count() {
   State state = state_;
   state.start_count = 0;
-  write_state(state);
+  force_state(state);
 }
 
 void ProgramStore::confirm_program() {
@@ -99,16 +101,25 @@ void ProgramStore::confirm_program() {
 }
 
 void ProgramStore::roll_back(std::string_view cause) {
-  spdlog::error("returning from program {:.12} to {:.12}: {}", state_.selected_hash,
-                state_.previous_hash, cause);
-  const State state{state_.previous_hash, installed_hash_, state_.serial, state_.serial};
+  // The last confirmed program may itself be on trial again.
+  const std::string& hash =
+      state_.previous_hash == state_.selected_hash ? installed_hash_ : state_.previous_hash;
+  spdlog::error("returning from program {:.12} to {:.12}: {}", state_.selected_hash, hash, cause);
+  force_state({.selected_hash = hash,
+               .previous_hash = installed_hash_,
+               .serial = state_.serial,
+               .failed_serial = state_.serial,
+               .failed_hash = state_.selected_hash});
+  remove_unused_files();
+}
+
+void ProgramStore::force_state(const State& state) {
   try {
     write_state(state);
   } catch (const std::system_error& error) {
     spdlog::error("{}", error.what());
     state_ = state;
   }
-  remove_unused_files();
 }
 
 std::optional<Duration> ProgramStore::get_ready_timeout() const {
@@ -119,13 +130,17 @@ std::optional<Duration> ProgramStore::get_ready_timeout() const {
 void ProgramStore::read_state() {
   const auto table = config_file::ConfigTable::read_file(state_path_);
   state_.serial = table.get_integer("serial", 0, INT64_MAX);
-  if (table.get_string("installed_hash") != installed_hash_) return;
+  if (table.get_string("installed_hash") != installed_hash_) {
+    state_.failed_serial = state_.serial;
+    return;
+  }
   state_ = {table.get_string("selected_hash"),
             table.get_string("previous_hash"),
             state_.serial,
             table.get_integer("failed_serial", 0, INT64_MAX),
             table.get_integer("start_count", 0, max_start_count),
-            table.get_integer("ready_timeout_s", 0, config::max_ready_timeout_s)};
+            table.get_integer("ready_timeout_s", 0, config::max_ready_timeout_s),
+            table.has_key("failed_hash") ? table.get_string("failed_hash") : ""};
 }
 
 void ProgramStore::write_state(const State& state) {
@@ -133,9 +148,13 @@ void ProgramStore::write_state(const State& state) {
   posix::write_text_file(
       state_path_,
       fmt::format("installed_hash = \"{}\"\nselected_hash = \"{}\"\nprevious_hash = \"{}\"\n"
-                  "serial = {}\nfailed_serial = {}\nstart_count = {}\nready_timeout_s = {}\n",
+                  "serial = {}\nfailed_serial = {}\nstart_count = {}\nready_timeout_s = {}\n"
+                  "{}",
                   installed_hash_, state.selected_hash, state.previous_hash, state.serial,
-                  state.failed_serial, state.start_count, state.ready_timeout_s),
+                  state.failed_serial, state.start_count, state.ready_timeout_s,
+                  state.failed_hash.empty()
+                      ? ""
+                      : fmt::format("failed_hash = \"{}\"\n", state.failed_hash)),
       posix::FileAccess::owner_only);
   state_ = state;
 }

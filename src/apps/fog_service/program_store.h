@@ -10,7 +10,7 @@ namespace fogrelay::fog_service {
 
 // The installed program is the one that the firmware or a package provides. It is never modified.
 // Methods that change the state throw std::system_error, with no effect, if they cannot store it,
-// except for roll_back, which must succeed on a full disk.
+// except for those that a confirmed program or a rollback needs on a full disk.
 class ProgramStore {
  public:
   // `directory` must exist. Discards the downloads of another installed program, so that they do
@@ -19,7 +19,8 @@ class ProgramStore {
 
   // Throws std::runtime_error if a manifest with a higher serial was accepted.
   void accept_manifest(const config::UpdateManifest& manifest);
-  // False for the selected program, and if a program was rolled back under the accepted manifest.
+  // False for the selected program, for one that was rolled back under the accepted manifest, and
+  // for all if that manifest precedes the installed program.
   [[nodiscard]] bool needs_program(const std::string& hash) const;
   [[nodiscard]] bool has_program(const std::string& hash) const;
   void add_program(std::string_view program) const;
@@ -44,6 +45,7 @@ class ProgramStore {
     std::int64_t failed_serial = 0;
     std::int64_t start_count = 0;
     std::int64_t ready_timeout_s = 0;  // Zero: confirmed.
+    std::string failed_hash;           // Under failed_serial. Empty: all programs.
     bool operator==(const State&) const = default;
   };
 
@@ -52,6 +54,8 @@ class ProgramStore {
   }
   void read_state();
   void write_state(const State& state);
+  // Keeps `state` in memory if the write fails.
+  void force_state(const State& state);
   void remove_unused_files() const;
 
   std::filesystem::path directory_;

@@ -84,6 +84,46 @@ TEST_F(ProgramStoreTest, NewFirmwareDiscardsDownloadsAndKeepsTheSerial) {
   EXPECT_THROW(store.accept_manifest({.serial = 4}), std::runtime_error);
 }
 
+TEST_F(ProgramStoreTest, NewFirmwareWaitsForALaterManifest) {
+  install_program("old", 5);
+  ProgramStore store = open_store("firmware");
+  store.accept_manifest({.serial = 5});
+  EXPECT_FALSE(store.needs_program(hash_program("old")));
+  store.accept_manifest({.serial = 6});
+  EXPECT_TRUE(store.needs_program(hash_program("old")));
+}
+
+TEST_F(ProgramStoreTest, RollbackBlocksOnlyTheFailedProgram) {
+  install_program("bad", 1);
+  open_store().accept_manifest({.serial = 2});
+  open_store().roll_back("test");
+  EXPECT_TRUE(open_store().needs_program(hash_program("fix")));
+  EXPECT_FALSE(open_store().needs_program(hash_program("bad")));
+}
+
+TEST_F(ProgramStoreTest, UndoneUpdateKeepsTheLastConfirmedProgram) {
+  install_program("confirmed", 1);
+  open_store().confirm_program();
+  install_program("undone", 2);
+  install_program("confirmed", 3);
+  install_program("bad", 4);
+  open_store().roll_back("test");
+  EXPECT_EQ(start_program(), "confirmed");
+  install_program("undone", 5);
+  install_program("confirmed", 6);
+  open_store().roll_back("test");
+  EXPECT_EQ(start_program(), "installed");
+}
+
+TEST_F(ProgramStoreTest, FullDiskRollsBackNoConfirmedProgram) {
+  install_program("confirmed", 1);
+  open_store().confirm_program();
+  ProgramStore store = open_store();
+  std::filesystem::remove(directory / "state.toml");
+  std::filesystem::create_directory(directory / "state.toml");  // Each write of it fails.
+  EXPECT_TRUE(store.record_start());
+}
+
 TEST(UpdateManifestTest, EachChangedByteIsRefused) {
   const config::UpdateManifest manifest{7, 0.5, 30s, {{"mips", hash_program("new")}}};
   const Key256 public_key = derive_origin_public_key({1});
