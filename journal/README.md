@@ -94,6 +94,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [enrolment](enrolment.md): Enrolling a fog node with one URL and one code.
 - [idle-fleet](idle-fleet.md): Reducing the fleet's traffic between matches.
 - [receipts](receipts.md): Cumulative receipts that fog nodes hold, and one quota for each account.
+- [receipts-outlive-faults](receipts-outlive-faults.md): A node's receipts across a new enrolment, a rotation, an outage and a restart.
+- [delivery-files](delivery-files.md): An export that counts each file once, and copies that lose no receipt.
 - [delivery-copies](delivery-copies.md): A copy of each scheduler's credit at the next site.
 - [delivery-accounts](delivery-accounts.md): Crediting fog nodes with the bytes that players report.
 

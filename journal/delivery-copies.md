@@ -1,5 +1,7 @@
 # The next site keeps a copy of each scheduler's credit
 
+*Replaced in part* by [delivery-files](delivery-files.md).
+
 ## Problem
 
 One disk held 400 days of what the owners of 5,000 fog nodes are paid for. After its loss, `fleet export` wrote short totals and

@@ -192,7 +192,7 @@ groups:
         annotations:
           summary: This server cannot write to its state directory, so a restart would lose records.
       - alert: FogrelayCreditNotCopied
-        expr: fogrelay_scheduler_copy_failed == 1
+        expr: fogrelay_scheduler_copy_failed == 1 or fogrelay_edge_copy_failed == 1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -48,6 +48,8 @@ struct CheckInReply {
   bool is_revoked = false;
   bool is_duplicate = false;  // Another running box has this node id.
   bool needs_update = false;  // The box's token or site list is outdated.
+  // With needs_update. It changes with the current token and with the site list.
+  std::uint32_t update_id = 0;
 };
 
 [[nodiscard]] Bytes write_check_in(CheckIn check_in, std::string_view token,

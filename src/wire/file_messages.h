@@ -1,4 +1,4 @@
-// The messages that copy delivery files between schedulers. The rules of messages.h apply.
+// The messages that copy delivery files between sites. The rules of messages.h apply.
 #pragma once
 
 #include <string>
@@ -8,13 +8,14 @@
 namespace fogrelay::inline wire {
 
 // Any server can claim any site id, so the answer goes to the address of `requester_site_id`, on
-// the answering scheduler's own channel.
+// the answering server's own channel.
 struct FileRequest {
-  std::uint64_t nonce = 0;  // Random. Only the addressed scheduler learns it.
+  std::uint64_t nonce = 0;  // Random. Only the addressed server learns it.
   std::uint32_t requester_site_id = 0;
-  std::uint32_t owner_site_id = 0;  // Of the scheduler that has written the file.
-  std::string name;                 // Empty for the list of the owner's files.
+  std::uint32_t owner_site_id = 0;  // Of the server whose directory has the file.
+  std::string name;                 // Empty for the snapshot of the owner's directory.
   std::uint32_t offset = 0;
+  std::uint64_t copied_hash = 0;  // The content_hash of the last snapshot that is fully copied.
 };
 
 struct FilePage {

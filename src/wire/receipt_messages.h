@@ -50,6 +50,10 @@ struct ReceiptStatus {
   std::vector<SerialRange> stored_ranges;  // Some of those whose credit is synced to disk.
   std::uint64_t end_serial = 0;            // Above each serial that the node has offered.
   Key128 proof_key{};                      // For compute_serial_proof.
+  // If not zero, the stored serials from this one on may lack a copy at another site. The node
+  // keeps their receipts, and repeats them after a change of `process_id`.
+  std::uint64_t first_uncopied_serial = 0;
+  std::uint32_t process_id = 0;
 };
 
 struct FinalReceipt {

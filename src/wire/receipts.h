@@ -7,7 +7,8 @@
 
 namespace fogrelay::inline wire {
 
-inline constexpr Duration max_receipt_age = 10min;  // A fog node then abandons a receipt.
+// A fog node then abandons a receipt. It covers an outage of 10 minutes, and the backlog after it.
+inline constexpr Duration max_receipt_age = 13min;
 inline constexpr Duration receipt_key_lifetime = 30min;
 inline constexpr std::size_t max_receipt_size = 52;        // Encoded in a ReceiptReport.
 inline constexpr std::size_t max_final_receipt_size = 80;  // Encoded in FinalReceipts.

@@ -72,6 +72,13 @@ def internet(pool):
 
 
 @pytest.fixture
+def namespace(internet):
+    """The test and its processes run in `internet`."""
+    with internet.enter():
+        yield internet
+
+
+@pytest.fixture
 def start_servers(internet, start_cluster, stream_path):
     """Starts a cluster in `internet` that streams the test file, by default without fog nodes."""
 

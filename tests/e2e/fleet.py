@@ -2,11 +2,15 @@
 
 import csv
 import json
+from collections import Counter
 
 from cluster import FogNode, format_keys, wait_for_log
+from namespaces import Namespace
 from processes import BUILD_DIRECTORY, FOGRELAY, run_command, run_fogrelay, wait_until
 
 STATIC_FOG = BUILD_DIRECTORY / "bin" / "fogrelay-fog"
+IPV4_UDP_OVERHEAD = 28
+STRIPE_HEADER_SIZES = {0xC: 9, 0xD: 15}  # By the first 4 bits.
 
 
 def parse_csv(result):
@@ -76,3 +80,24 @@ class PacketCounters:
         entries = json.loads(self.namespace.run_script("nft --json list counters"))["nftables"]
         counters = [entry["counter"] for entry in entries if "counter" in entry]
         return {counter["name"]: (counter["packets"], counter["bytes"]) for counter in counters}
+
+
+def count_stripe_packets(namespace: Namespace, box_ports: dict[int, int]) -> PacketCounters:
+    """Players must have ports from 4000 on, and boxes from 6000 on. `box_ports` is by node id."""
+    senders = {f"box{node_id}": port for node_id, port in box_ports.items()}
+    rules = {
+        f"{name}_{header_size}": f"udp dport 4000-4999 @th,64,4 {bits} udp sport {ports}"
+        for name, ports in (senders | {"edges": "!= 6000-6999"}).items()
+        for bits, header_size in STRIPE_HEADER_SIZES.items()
+    }
+    namespace.run_script("ip link set lo gso_max_segs 1")  # A batch would count as one packet.
+    return PacketCounters(namespace, "input", rules)
+
+
+def read_stripe_bytes(counters: PacketCounters) -> Counter[str]:
+    """Returns the stripe data of "edges" and of each "boxID" that has sent any."""
+    byte_counts: Counter[str] = Counter()
+    for rule_name, (packet_count, byte_count) in counters.read_counts().items():
+        name, header_size = rule_name.split("_")
+        byte_counts[name] += byte_count - packet_count * (IPV4_UDP_OVERHEAD + int(header_size))
+    return +byte_counts

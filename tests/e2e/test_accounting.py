@@ -4,13 +4,18 @@ and under forged receipts."""
 import os
 import shutil
 import signal
+import subprocess
 import time
 
-from cluster import wait_for_log, wait_for_playback
+import pytest
+from cluster import Cluster, Member, wait_for_log, wait_for_playback
+from credit_faults import CreditRun
 from fleet import export_bytes, parse_csv
 from key_rotation import rotate_cluster_keys
+from namespaces import Namespace
+from open_bugs import OpenBugError
 from operator_commands import Operator
-from processes import BUILD_DIRECTORY, stop_process, wait_until
+from processes import BUILD_DIRECTORY, ProcessPool, stop_process, wait_until
 
 ACCOUNT_BYTES_PER_SECOND = 25e6 / 8
 
@@ -108,20 +113,97 @@ def test_scheduler_with_an_empty_disk_restores_its_credit(start_cluster):
     assert export_bytes(operator, "box") == credited_counts
 
 
-def test_account_is_limited_across_all_schedulers(start_cluster):
-    options = ["--site-count", 4, "--fog-count", 8, "--set", "receipt_interval_ms=500"]
+@pytest.mark.slow
+def test_lost_disk_and_reused_machine_change_no_credit(
+    pool: ProcessPool, namespace: Namespace
+) -> None:
+    run = CreditRun(pool, namespace, site_count=3)
+    run.move_site(0)
+    run.wait_for_copies()
+    run.move_site(1)
+    run.check_credit()
+
+
+@pytest.mark.slow
+def test_export_keeps_a_removed_site_and_names_a_dead_one(
+    pool: ProcessPool, namespace: Namespace
+) -> None:
+    run = CreditRun(pool, namespace, site_count=4)
+    run.remove_site(0)
+    credited_counts, errors = run.export_credit()
+    assert credited_counts.keys() == run.node_ports.keys() and not errors
+    run.lose_site(2)
+    assert "site 2 has stopped" in run.export_credit()[1]
+
+
+@pytest.mark.slow
+def test_node_keeps_its_receipts_across_a_restart(pool: ProcessPool, namespace: Namespace) -> None:
+    run = CreditRun(pool, namespace, site_count=1)
+    run.restart_node_without_schedulers(0)
+    run.check_credit()
+
+
+def test_export_refuses_an_altered_figure(start_cluster) -> None:
+    options = ["--site-count", 1, "--fog-count", 1, "--set", "receipt_interval_ms=500"]
     cluster = start_cluster("--mean-rate-kbps", 500, *options)
+    operator = Operator(cluster)
+    wait_until(lambda: export_bytes(operator, "box"), "a credit", interval_s=0.5)
+    (scheduler,) = cluster.get_members("scheduler")
+    for member in (*cluster.get_members("fog"), *cluster.get_members("player"), scheduler):
+        cluster.kill_member(member, signal.SIGTERM)
+    path = min(cluster.directory.rglob("scheduler-0/deliveries/*.json"))
+    path.write_text(path.read_text().replace('"",', '"",1', 1))
+    cluster.restart_member(scheduler)
+    operator.wait_until_ready(scheduler)
+    options = ["--by", "box", "--period", path.name[:10]]
+    result = operator.run_command("fleet", "export", *options, check=False)
+    assert (result.returncode, result.stdout) == (1, "") and path.name in result.stderr
+
+    path.unlink()
+    operator.restart_server(scheduler)
+    operator.wait_until_ready(scheduler)
+    assert parse_csv(operator.run_command("fleet", "export", *options)) == []
+
+
+@pytest.mark.xfail(raises=OpenBugError, strict=True, reason="delivery-files.md")
+def test_export_notices_the_lost_disk_of_the_only_site(start_cluster) -> None:
+    options = ["--site-count", 1, "--fog-count", 1, "--set", "receipt_interval_ms=500"]
+    cluster = start_cluster("--mean-rate-kbps", 500, *options)
+    operator = Operator(cluster)
+    wait_until(lambda: export_bytes(operator, "box"), "a credit", interval_s=0.5)
+    (scheduler,) = cluster.get_members("scheduler")
+    for member in (*cluster.get_members("fog"), *cluster.get_members("player"), scheduler):
+        cluster.kill_member(member)
+    shutil.rmtree(cluster.directory / "data" / scheduler.name)
+    cluster.restart_member(scheduler)
+    operator.wait_until_ready(scheduler)
+    result = operator.run_command("fleet", "export", "--by", "box", check=False)
+    if result.returncode == 0 and not parse_csv(result):
+        raise OpenBugError("the export is empty")
+
+
+def start_credit_forger(cluster: Cluster) -> subprocess.Popen[bytes]:
+    """It claims credit for node 77."""
     token = cluster.issue_token("viewer", "--subject", "owner")
     command = [BUILD_DIRECTORY / "bin" / "credit_forger"]
     command += ["--config", cluster.write_config("forger", {"token": token})]
     command += ["--fog-token", cluster.issue_token("fog", "--node-id", 77)]
+    return cluster.pool.start_process("forger", command)
+
+
+def count_submitted_bytes(scheduler: Member) -> float:
+    metrics = scheduler.get_metrics()
+    return metrics["scheduler_credited_bytes_total"] + metrics["scheduler_uncredited_bytes_total"]
+
+
+def test_account_is_limited_across_all_schedulers(start_cluster):
+    options = ["--site-count", 4, "--fog-count", 8, "--set", "receipt_interval_ms=500"]
+    cluster = start_cluster("--mean-rate-kbps", 500, *options)
     start_time = time.monotonic()
-    forger = cluster.pool.start_process("forger", command)
+    forger = start_credit_forger(cluster)
 
     def has_submitted_enough(scheduler):
-        metrics = scheduler.get_metrics()
-        names = ("scheduler_credited_bytes_total", "scheduler_uncredited_bytes_total")
-        return sum(metrics[name] for name in names) > 30 * ACCOUNT_BYTES_PER_SECOND
+        return count_submitted_bytes(scheduler) > 30 * ACCOUNT_BYTES_PER_SECOND
 
     schedulers = cluster.get_members("scheduler")
     wait_until(lambda: all(map(has_submitted_enough, schedulers)), "receipts", 90, 0.5)
@@ -131,6 +213,17 @@ def test_account_is_limited_across_all_schedulers(start_cluster):
     credited_count = export_bytes(Operator(cluster), "box")["77"]
     assert 10 * ACCOUNT_BYTES_PER_SECOND < credited_count <= max_count
     print(f"credited {credited_count} bytes of at most {max_count:.0f}")
+
+
+@pytest.mark.xfail(raises=OpenBugError, strict=True, reason="modified-player-signs-for-nothing.md")
+def test_node_that_delivers_nothing_earns_nothing(start_cluster) -> None:
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 2)
+    forger = start_credit_forger(cluster)
+    (scheduler,) = cluster.get_members("scheduler")
+    wait_until(lambda: count_submitted_bytes(scheduler) > 10 * ACCOUNT_BYTES_PER_SECOND, "receipts")
+    stop_process(forger)
+    if "77" in export_bytes(Operator(cluster), "box"):
+        raise OpenBugError("node 77 has credit")
 
 
 def test_export_separates_the_matches(start_cluster) -> None:

@@ -1,10 +1,8 @@
 """A whole match day on real processes, from the enrolment of the boxes to the accounts."""
 
-from collections import Counter
-
 import pytest
 from cluster import wait_for_log, wait_for_playback
-from fleet import Fleet, PacketCounters, export_bytes, wait_for_states
+from fleet import Fleet, count_stripe_packets, export_bytes, read_stripe_bytes, wait_for_states
 from key_rotation import add_operator, rotate_all_keys
 from operator_commands import Operator
 from processes import wait_until
@@ -14,20 +12,6 @@ BOX_PORTS = {node_id: 6000 + node_id for node_id in range(1, 17)}
 VIEWER_COUNT = 16  # With 64 Mbps, they need more than the edges' egress.
 ENCODER_HOSTS = ["127.0.0.2", "127.0.0.3"]
 INPUT_URL = "udp://127.0.0.1:5000"
-IPV4_UDP_OVERHEAD = 28
-STRIPE_HEADER_SIZES = {0xC: 9, 0xD: 15}  # By the first 4 bits.
-
-
-def count_stripe_packets(namespace):
-    """Nothing but edges and boxes sends stripes to players, whose ports start at 4000."""
-    senders = {f"box{node_id}": port for node_id, port in BOX_PORTS.items()}
-    rules = {
-        f"{name}_{header_size}": f"udp dport 4000-4999 @th,64,4 {bits} udp sport {ports}"
-        for name, ports in (senders | {"edges": "!= 6000-6999"}).items()
-        for bits, header_size in STRIPE_HEADER_SIZES.items()
-    }
-    namespace.run_script("ip link set lo gso_max_segs 1")  # A batch would count as one packet.
-    return PacketCounters(namespace, "input", rules)
 
 
 def start_encoders(pool, operator, stream_path):
@@ -76,10 +60,7 @@ def revoke_account(operator, viewer):
 
 
 def assert_accounts_match_packets(operator, counters):
-    counted = Counter()
-    for rule_name, (packet_count, byte_count) in counters.read_counts().items():
-        name, header_size = rule_name.split("_")
-        counted += {name: byte_count - packet_count * (IPV4_UDP_OVERHEAD + int(header_size))}
+    counted = read_stripe_bytes(counters)
     totals = {"edge": counted.pop("edges"), "fog": sum(counted.values())}
     credited = {f"box{node_id}": count for node_id, count in export_bytes(operator, "box").items()}
     exported_totals = export_bytes(operator, "source")
@@ -96,15 +77,9 @@ def assert_accounts_match_packets(operator, counters):
     assert export_bytes(operator, "isp") == {"(unknown)": exported_totals["fog"]}
 
 
-@pytest.fixture
-def namespace(internet):
-    with internet.enter():
-        yield internet
-
-
 @pytest.mark.slow
 def test_match_day(namespace, start_cluster, pool, stream_path):
-    counters = count_stripe_packets(namespace)
+    counters = count_stripe_packets(namespace, BOX_PORTS)
     supply = ["--site-count", 2, "--edge-mbps", 30, "--fog-count", 0]
     cluster = start_cluster("--input", INPUT_URL + "?sources=" + ",".join(ENCODER_HOSTS), *supply)
     cluster.kill_member(*cluster.get_members("player"))

@@ -13,6 +13,7 @@ import pytest
 from cdn import fetch_url, read_pull_secret, start_packager
 from cluster import wait_for_log, wait_for_playback
 from key_rotation import rotate_cluster_keys
+from open_bugs import OpenBugError
 from operator_commands import Operator
 from processes import BUILD_DIRECTORY, FOGRELAY, run_fogrelay, stop_process, wait_until
 from stream_checks import assert_no_skips
@@ -162,6 +163,27 @@ def test_forged_lease_opens_no_match_after_a_rotation(cluster, site):
     assert [forger.log_path.read_text().count("content key") for forger in forgers] == key_counts
 
 
+def start_receipt_forger(cluster, site) -> None:
+    """It claims credit for node 8, whose token is genuine, and is renewed."""
+    command = [BUILD_DIRECTORY / "bin/receipt_forger", "--config", site.config_path]
+    command += ["--token", cluster.issue_token("fog", "--node-id", 8)]
+    cluster.pool.start_process("forger", command)
+
+
+@pytest.mark.xfail(raises=OpenBugError, strict=True, reason="stolen-site-raises-credit.md")
+def test_receipts_from_the_files_of_another_site_earn_nothing(cluster, site) -> None:
+    scheduler = cluster.get_members("scheduler")[0]
+    start_receipt_forger(cluster, site)
+
+    def has_refused_receipt() -> bool:
+        arguments = ["fleet", "export", "--by", "box", "--allow-partial", "--exclude-site", 1]
+        if "\n8," in Operator(cluster).run_command(*arguments, check=False).stdout:
+            raise OpenBugError("site 0 has credited node 8")
+        return scheduler.get_metrics()["scheduler_invalid_receipts_total"] > 0
+
+    wait_until(has_refused_receipt, "a refusal", interval_s=0.5)
+
+
 @pytest.mark.slow
 def test_forged_fog_token_and_receipts_end_after_a_rotation(cluster, site):
     scheduler = cluster.get_members("scheduler")[0]
@@ -174,10 +196,7 @@ def test_forged_fog_token_and_receipts_end_after_a_rotation(cluster, site):
     )
     for node in (forged_node, honest_node):
         node.wait_until_ready()
-    # Its own token is genuine, and is renewed.
-    command = [BUILD_DIRECTORY / "bin/receipt_forger", "--config", site.config_path]
-    command += ["--token", cluster.issue_token("fog", "--node-id", 8)]
-    cluster.pool.start_process("forger", command)
+    start_receipt_forger(cluster, site)
 
     def get_forged_credit():
         arguments = ["fleet", "export", "--by", "box", "--allow-partial"]

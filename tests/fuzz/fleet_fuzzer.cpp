@@ -4,7 +4,7 @@
 
 #include "apps/config/enrolment.h"
 #include "apps/config/update_manifest.h"
-#include "apps/fleet/day_files.h"
+#include "apps/fleet/delivery_directory.h"
 #include "control/json_parser.h"
 #include "transport/check_in.h"
 
@@ -32,14 +32,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       text.find_first_of(std::string_view{"/\0", 2}) != std::string_view::npos) {
     std::abort();
   }
-  fleet::DeliveryTotals totals;
+  fleet::DayFile file;
   try {
-    fleet::add_totals(totals, parse_json(text));
+    const nlohmann::json json = parse_json(text);
+    if (json.is_object()) std::ignore = fleet::dump_json(json.get<fleet::DirectorySnapshot>());
+    file = fleet::parse_day_file(json);
   } catch (const std::exception&) {
     return 0;
   }
-  fleet::DeliveryTotals reread_totals;
-  fleet::add_totals(reread_totals, parse_json(fleet::format_totals(totals)));
-  if (reread_totals != totals) std::abort();
+  if (fleet::parse_day_file(parse_json(fleet::dump_json(fleet::format_day_file(file)))).totals !=
+      file.totals)
+    std::abort();
   return 0;
 }

@@ -4,7 +4,7 @@
 
 #include "apps/cli/csv_output.h"
 #include "apps/cli/operator_options.h"
-#include "apps/fleet/delivery_store.h"
+#include "apps/fleet/delivery_export.h"
 #include "base/printable_text.h"
 #include "drivers/posix/clock.h"
 #include "roles/scheduler/fog_node_registry.h"
@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration document_timeout = 25s;  // It includes the parsing of other servers' documents.
 constexpr std::size_t max_listed_duplicate_count = 20;
+constexpr const char* unknown_name = "(unknown)";
 
 struct FleetOptions {
   std::filesystem::path config_path;
@@ -22,6 +23,7 @@ struct FleetOptions {
   std::string period = fleet::format_day(posix::get_wall_time()).substr(0, sizeof("YYYY-MM") - 1);
   std::string grouping = "source";
   std::optional<std::string> match;
+  std::vector<std::string> excluded_sites;
   bool allows_partial = false;
 };
 
@@ -32,11 +34,14 @@ struct Box {
   std::int64_t silent_seconds = INT64_MAX;
 };
 
+admin::OperatorConfig read_config(const FleetOptions& options) {
+  return admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
+}
+
 // Returns the number of servers that failed, or that the operator file lacks.
-std::size_t read_documents(const FleetOptions& options, Role role, const std::string& path,
-                           const std::function<void(const nlohmann::json&)>& handle_document) {
-  const admin::OperatorConfig config =
-      admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
+std::size_t read_documents(const admin::OperatorConfig& config, Role role,
+                           const nlohmann::json& query,
+                           const admin::DocumentHandler& handle_document) {
   std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
   std::erase_if(endpoints, [role](const auto& endpoint) { return endpoint.name.role != role; });
   // A document names no server, so an address that leads to another would count that one twice.
@@ -47,38 +52,38 @@ std::size_t read_documents(const FleetOptions& options, Role role, const std::st
     if (reply.status) endpoints.push_back(reply.endpoint);
   }
   std::erase_if(failures, [](const admin::ServerReply& reply) { return reply.status.has_value(); });
-  std::ranges::move(
-      admin::fetch_documents(endpoints, config.read_control_secret(), path, document_timeout,
-                             [&](const admin::AdminEndpoint&, const nlohmann::json& document) {
-                               handle_document(document);
-                             }),
-      std::back_inserter(failures));
+  std::ranges::move(admin::send_query(endpoints, config.read_control_secret(), query,
+                                      document_timeout, handle_document),
+                    std::back_inserter(failures));
   return print_failures(failures) + unlisted_count;
 }
 
 // A box that has failed over is listed by several schedulers. Its latest check-in counts.
 std::size_t read_boxes(const FleetOptions& options, std::map<std::uint64_t, Box>& boxes) {
-  return read_documents(options, Role::scheduler, "/boxes", [&](const nlohmann::json& rows) {
-    for (const nlohmann::json& row : rows) {
-      const Box box{make_printable(row.at(1).get<std::string>()),
-                    make_printable(row.at(2).get<std::string>()), row.at(3), row.at(4)};
-      Box& known_box = boxes[row.at(0)];
-      if (box.silent_seconds < known_box.silent_seconds) known_box = box;
-    }
-    if (rows.size() >= scheduler::FogNodeRegistry::max_box_count) {
-      throw std::runtime_error(fmt::format("it lists only its first {} boxes", rows.size()));
-    }
-  });
+  return read_documents(
+      read_config(options), Role::scheduler, {{"action", "boxes"}},
+      [&](const admin::AdminEndpoint&, const nlohmann::json& rows) {
+        for (const nlohmann::json& row : rows) {
+          const Box box{make_printable(row.at(1).get<std::string>()),
+                        make_printable(row.at(2).get<std::string>()), row.at(3), row.at(4)};
+          Box& known_box = boxes[row.at(0)];
+          if (box.silent_seconds < known_box.silent_seconds) known_box = box;
+        }
+        if (rows.size() >= scheduler::FogNodeRegistry::max_box_count) {
+          throw std::runtime_error(fmt::format("it lists only its first {} boxes", rows.size()));
+        }
+      });
 }
 
 // Such a peer cannot check in, and tries several schedulers. The result is thus a lower bound.
 double count_incompatible_peers(const FleetOptions& options) {
   double count = 0;
-  std::ignore =
-      read_documents(options, Role::scheduler, "/full_status", [&](const nlohmann::json& document) {
-        count = std::max(count, document.get<admin::ServerStatus>().get_metric(
-                                    "scheduler_clients_incompatible"));
-      });
+  std::ignore = read_documents(read_config(options), Role::scheduler, {{"action", "full_status"}},
+                               [&](const admin::AdminEndpoint&, const nlohmann::json& document) {
+                                 count =
+                                     std::max(count, document.get<admin::ServerStatus>().get_metric(
+                                                         "scheduler_clients_incompatible"));
+                               });
   return count;
 }
 
@@ -132,7 +137,9 @@ std::string sum_bytes(const fleet::DeliveryTotals& totals) {
 fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
                                      const fleet::DeliveryTotals& fog_totals,
                                      const fleet::DeliveryTotals& edge_totals) {
-  const auto format_isp = [](const std::string& name) { return name.empty() ? "(unknown)" : name; };
+  const auto format_isp = [](const std::string& name) {
+    return name.empty() ? unknown_name : name;
+  };
   fleet::CsvWriter writer;
   if (options.grouping == "box") {
     const auto [first_id, last_id] = parse_id_range(options.id_range);
@@ -155,7 +162,7 @@ fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
     for (const auto& [key, byte_count] : edge_totals) byte_counts[key.second][1] = byte_count;
     writer.add_row({"match", "fog_bytes", "edge_bytes"});
     for (const auto& [name, counts] : byte_counts) {
-      writer.add_row({name.empty() ? "(unknown)" : name, fmt::to_string(counts[0]),
+      writer.add_row({name.empty() ? unknown_name : name, fmt::to_string(counts[0]),
                       fmt::to_string(counts[1])});
     }
   } else if (options.grouping == "edge") {
@@ -170,18 +177,50 @@ fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
   return writer;
 }
 
-std::string format_deliveries_path(const FleetOptions& options) {
-  if (!options.match) {
-    return fmt::format("/{}deliveries?period={}", options.grouping == "match" ? "match_" : "",
-                       options.period);
-  }
+nlohmann::json make_delivery_query(const FleetOptions& options) {
+  nlohmann::json query{{"action", options.grouping == "match" ? "match_deliveries" : "deliveries"},
+                       {"period", options.period}};
+  if (!options.match) return query;
   if (options.grouping == "match") throw std::invalid_argument("--match excludes --by match");
-  if (!std::regex_match(*options.match, std::regex{R"([\w.@:,-]{1,200})"})) {
+  if (options.match != unknown_name &&
+      !std::regex_match(*options.match, std::regex{R"([\w.@:,-]{1,200})"})) {
     throw std::invalid_argument(
         fmt::format("--match \"{}\" is invalid: expected a name from --by match",
                     make_printable(*options.match)));
   }
-  return fmt::format("/match_deliveries?period={}&match={}", options.period, *options.match);
+  query["match"] = options.match == unknown_name ? "" : *options.match;
+  return query;
+}
+
+// Names each server or file that `totals` lacks on standard error, and returns their number.
+std::size_t read_deliveries(const FleetOptions& options, Role role, nlohmann::json query,
+                            fleet::DeliveryTotals& totals) {
+  const admin::OperatorConfig config = read_config(options);
+  std::set<std::uint32_t> excluded_ids;
+  for (const std::uint64_t id : parse_id_ranges(options.excluded_sites)) {
+    if (id > UINT32_MAX)
+      throw std::invalid_argument(fmt::format("--exclude-site {} is no site id", id));
+    excluded_ids.insert(static_cast<std::uint32_t>(id));
+  }
+  fleet::DeliveryExport files{std::move(excluded_ids)};
+  std::size_t failure_count = read_documents(
+      config, role, query, [&](const admin::AdminEndpoint& endpoint, const nlohmann::json& answer) {
+        files.add_answer(endpoint.name.id, answer);
+      });
+  totals = files.sum_files([&](std::uint32_t site_id, const std::string& paths) {
+    query["paths"] = paths;
+    std::optional<nlohmann::json> answer;
+    const auto endpoint =
+        std::ranges::find(config.endpoints, ServerName{role, site_id}, &admin::AdminEndpoint::name);
+    failure_count += print_failures(admin::send_query(
+        {*endpoint}, config.read_control_secret(), query, document_timeout,
+        [&](const admin::AdminEndpoint&, const nlohmann::json& document) { answer = document; }));
+    return answer;
+  });
+  const std::vector<std::string> gaps = files.list_gaps(role == Role::scheduler);
+  for (const std::string& gap : gaps)
+    fmt::print(stderr, "fogrelay: {}: {}\n", get_role_name(role), gap);
+  return failure_count + gaps.size();
 }
 
 int export_deliveries(const FleetOptions& options) {
@@ -189,21 +228,18 @@ int export_deliveries(const FleetOptions& options) {
   if (options.grouping != "box" && options.id_range != FleetOptions{}.id_range) {
     throw std::invalid_argument("--node-ids needs --by box");
   }
-  const std::string path = format_deliveries_path(options);
+  const nlohmann::json query = make_delivery_query(options);
   std::size_t failure_count = 0;
   const auto read_totals = [&](Role role, bool is_needed) {
     fleet::DeliveryTotals totals;
-    if (!is_needed) return totals;
-    failure_count +=
-        read_documents(options, role, path, std::bind_front(fleet::add_totals, std::ref(totals)));
+    if (is_needed) failure_count += read_deliveries(options, role, query, totals);
     return totals;
   };
   const fleet::DeliveryTotals fog_totals = read_totals(Role::scheduler, options.grouping != "edge");
   const fleet::DeliveryTotals edge_totals =
       read_totals(Role::edge, options.grouping != "box" && options.grouping != "isp");
   if (failure_count > 0 && !options.allows_partial) {
-    throw std::runtime_error(
-        "the totals would lack those servers; --allow-partial writes them anyway");
+    throw std::runtime_error("the totals would be incomplete; --allow-partial writes them anyway");
   }
   if (options.match && fog_totals.empty() && edge_totals.empty()) {
     throw std::runtime_error(
@@ -247,7 +283,11 @@ void add_fleet_command(CLI::App& app, int& exit_code) {
   deliveries->add_option("--match", options->match, "Only this match, as `--by match` names it")
       ->type_name("NAME");
   deliveries->add_flag("--allow-partial", options->allows_partial,
-                       "Write the totals although a server does not answer");
+                       "Write the totals although they are incomplete");
+  deliveries
+      ->add_option("--exclude-site", options->excluded_sites,
+                   "Omit all that this site has recorded or passed on, such as a stolen one")
+      ->type_name("ID");
 }
 
 }  // namespace fogrelay::cli

@@ -8,7 +8,6 @@
 #include "base/random.h"
 #include "control/json_parser.h"
 #include "drivers/posix/clock.h"
-#include "drivers/posix/text_file.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::fleet {
@@ -17,12 +16,14 @@ namespace {
 constexpr std::size_t page_size = 1000;
 constexpr int attempt_count = 8;  // For one page.
 constexpr std::size_t max_queued_request_count = 16;
-// Of one site's files. 400 days of four matches on 5,000 fog nodes take about 0.3 GB.
-constexpr std::uintmax_t max_directory_size = 4'000'000'000;
+constexpr std::size_t max_refused_count = 100'000;
+// Of one round, so that a backlog of old files does not delay the copy of new credit.
+constexpr Duration max_pull_duration = 5s;
 
-// The entries of `remote` that are newer than those of `local`, and within the retention.
-auto select_newer_files(std::map<std::string, std::uint64_t> remote,
-                        const std::map<std::string, std::uint64_t>& local) {
+// The entries of `remote` that are within the retention, and that `local` lacks or has an older
+// version of. With `includes_other_macs`, so are equal versions under another key.
+FileVersions select_newer_files(FileVersions remote, const FileVersions& local,
+                                bool includes_other_macs = false) {
   // Files of future days would make the true ones expire.
   const std::string last_day = format_day(posix::get_wall_time() + 24h);
   std::erase_if(remote, [&](const auto& entry) {
@@ -34,17 +35,22 @@ auto select_newer_files(std::map<std::string, std::uint64_t> remote,
   }
   while (days.size() > retained_day_count) days.erase(days.begin());
   std::erase_if(remote, [&](const auto& entry) {
-    const std::uint64_t* version = find_value(local, entry.first);
-    return (version != nullptr && *version >= entry.second) ||
-           !days.contains(entry.first.substr(0, day_text_size));
+    const FileVersion* version = find_value(local, entry.first);
+    const bool is_newer =
+        version == nullptr || entry.second.is_newer_than(*version) ||
+        (includes_other_macs && *version != entry.second && !version->is_newer_than(entry.second));
+    return !is_newer || !days.contains(entry.first.substr(0, day_text_size));
   });
   return remote;
 }
 
 }  // namespace
 
-DeliveryCopier::DeliveryCopier(CopierConfig config, std::optional<SiteNeighbors> neighbors)
+DeliveryCopier::DeliveryCopier(CopierConfig config, DeliveryStore& store, CopyStore& copies,
+                               std::optional<SiteNeighbors> neighbors)
     : config_(std::move(config)),
+      store_(store),
+      copies_(copies),
       neighbors_(neighbors),
       server_thread_(std::bind_front(&DeliveryCopier::run_server, this)),
       client_thread_(std::bind_front(&DeliveryCopier::run_client, this)) {}
@@ -55,6 +61,8 @@ void DeliveryCopier::set_neighbors(std::optional<SiteNeighbors> neighbors) {
 }
 
 void DeliveryCopier::handle_message(const ControlMessage& message) {
+  if (!std::holds_alternative<FilePage>(message) && !std::holds_alternative<FileRequest>(message))
+    return;
   const std::scoped_lock lock{mutex_};
   if (const auto* page = std::get_if<FilePage>(&message)) {
     if (page->nonce == expected_nonce_) page_ = *page;
@@ -67,48 +75,9 @@ void DeliveryCopier::handle_message(const ControlMessage& message) {
   condition_.notify_all();
 }
 
-void DeliveryCopier::check_restored(const std::string& period) {
-  std::unique_lock lock{mutex_};
-  condition_.wait(lock, [&] { return missing_files_ || has_attempted_restore_; });
-  if (!missing_files_) {
-    throw std::runtime_error(
-        "the next site has not answered since this scheduler started, so its delivery files may be "
-        "incomplete");
-  }
-  const auto count = std::ranges::count_if(
-      *missing_files_, [&](const auto& entry) { return entry.first.starts_with(period); });
-  if (count > 0) {
-    throw std::runtime_error(fmt::format(
-        "{} delivery files of period {} are not yet restored from the next site", count, period));
-  }
-}
-
-std::filesystem::path DeliveryCopier::get_directory(std::uint32_t owner_site_id) const {
-  return owner_site_id == config_.site_id
-             ? config_.directory
-             : config_.directory / "copies" / std::to_string(owner_site_id);
-}
-
-DeliveryCopier::Versions DeliveryCopier::list_versions(std::uint32_t owner_site_id) {
-  const std::scoped_lock lock{cache_mutex_};
-  Versions versions;
-  for (const auto& entry : list_day_files(get_directory(owner_site_id))) {
-    auto& [write_time, version] = version_cache_[entry.path()];
-    // The time is read first, so a write during the read is noticed by the next call.
-    if (const auto time = entry.last_write_time();
-        std::exchange(write_time, time) != time || version == 0) {
-      version = 0;
-      for (const auto& [sender, byte_count] : read_totals(entry.path()).value_or(DeliveryTotals{}))
-        version += byte_count;
-    }
-    if (version > 0) versions[entry.path().filename()] = version;
-  }
-  return versions;
-}
-
 void DeliveryCopier::run_server(const std::stop_token& stop_token) {
-  Snapshot own_snapshot;
-  Snapshot copy_snapshot;
+  Document own_document;
+  Document copy_document;
   std::unique_lock lock{mutex_};
   while (condition_.wait(lock, stop_token, [&] { return !requests_.empty(); })) {
     const FileRequest request = std::move(requests_.front());
@@ -116,7 +85,7 @@ void DeliveryCopier::run_server(const std::stop_token& stop_token) {
     lock.unlock();
     try {
       answer_request(request,
-                     request.owner_site_id == config_.site_id ? own_snapshot : copy_snapshot);
+                     request.owner_site_id == config_.site_id ? own_document : copy_document);
     } catch (const std::exception& error) {
       // The requester times out, and reports that.
       spdlog::debug("cannot send a delivery file: {}", error.what());
@@ -125,110 +94,226 @@ void DeliveryCopier::run_server(const std::stop_token& stop_token) {
   }
 }
 
-void DeliveryCopier::answer_request(const FileRequest& request, Snapshot& snapshot) {
-  if (!request.name.empty() && !is_day_file_name(request.name)) return;
-  if (request.offset == 0 || request.owner_site_id != snapshot.owner_site_id ||
-      request.name != snapshot.name) {
-    std::string content =
-        request.name.empty()
-            ? nlohmann::json(list_versions(request.owner_site_id))
-                  .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
-            : posix::read_text_file(get_directory(request.owner_site_id) / request.name,
-                                    max_day_file_size);
-    const std::uint64_t hash = compute_short_mac({}, to_byte_view(content));
-    snapshot = {request.owner_site_id, request.name, std::move(content), hash};
+void DeliveryCopier::answer_request(const FileRequest& request, Document& document) {
+  if (request.offset == 0 || request.owner_site_id != document.owner_site_id ||
+      request.name != document.name) {
+    std::optional<std::string> content = read_document(request);
+    if (!content) return;
+    const std::uint64_t hash = compute_short_mac({}, to_byte_view(*content));
+    document = {request.owner_site_id, request.name, std::move(*content), hash};
+    if (request.owner_site_id == config_.site_id && request.name.empty()) offered_hash_ = hash;
   }
   const ByteView rest =
-      to_byte_view(snapshot.content)
-          .subspan(std::min<std::size_t>(request.offset, snapshot.content.size()));
+      to_byte_view(document.content)
+          .subspan(std::min<std::size_t>(request.offset, document.content.size()));
   const ByteView page = rest.first(std::min(rest.size(), page_size));
   config_.send_message(request.requester_site_id, FilePage{.nonce = request.nonce,
-                                                           .content_hash = snapshot.content_hash,
+                                                           .content_hash = document.content_hash,
                                                            .bytes = {page.begin(), page.end()},
                                                            .is_last = rest.size() <= page_size});
 }
 
+std::optional<std::string> DeliveryCopier::read_document(const FileRequest& request) {
+  const bool is_own = request.owner_site_id == config_.site_id;
+  if (!request.name.empty()) {
+    const std::optional<DayFile> file =
+        is_own ? store_.read_file(request.name)
+               : copies_.read_file(request.owner_site_id, request.name);
+    return file ? std::optional{dump_json(format_day_file(*file))} : std::nullopt;
+  }
+  if (!is_own) return dump_json(copies_.make_snapshot(request.owner_site_id));
+  // The state of an empty or old disk must not replace its copy.
+  if (!has_restored_state_) return std::nullopt;
+  if (handle_copy_ && request.copied_hash == offered_hash_) handle_copy_();
+  const bool is_restored = has_restored_files_;
+  DeliveryStore::Offer offer = store_.make_offer();
+  offer.snapshot.is_restored = is_restored;
+  handle_copy_ = std::move(offer.handle_copy);
+  return dump_json(offer.snapshot);
+}
+
 void DeliveryCopier::run_client(const std::stop_token& stop_token) {
-  bool has_restore_failed = false;
   // Returns true after a failure, which it logs unless the previous attempt has failed too.
-  const auto attempt_pull = [&](std::uint32_t source_id, std::uint32_t owner_id, bool has_failed) {
+  const auto attempt_task = [&](std::string_view description, bool has_failed,
+                                const auto& run_task) {
     try {
-      pull_files(stop_token, source_id, owner_id);
+      run_task();
       return false;
     } catch (const std::exception& error) {
-      if (!has_failed && !stop_token.stop_requested()) {
-        spdlog::info("cannot fetch the delivery files of site {} from site {}: {}", owner_id,
-                     source_id, error.what());
-      }
+      if (!has_failed && !stop_token.stop_requested())
+        spdlog::info("cannot {}: {}", description, error.what());
       return true;
     }
   };
   std::unique_lock lock{mutex_};
   while (!stop_token.stop_requested()) {
     const std::optional<SiteNeighbors> neighbors = neighbors_;
-    lock.unlock();
-    has_restore_failed =
-        neighbors && attempt_pull(neighbors->next_id, config_.site_id, has_restore_failed);
-    lock.lock();
-    has_attempted_restore_ = true;
-    if (!neighbors) missing_files_.emplace();
-    condition_.notify_all();
-    lock.unlock();
-    has_copy_failed_ =
-        neighbors && attempt_pull(neighbors->previous_id, neighbors->previous_id, has_copy_failed_);
-    lock.lock();
-    const Duration delay = has_restore_failed || has_copy_failed_
-                               ? attempt_count * config_.retry_interval
-                               : config_.copy_interval;
-    condition_.wait_for(lock, stop_token, delay, [&] { return neighbors_ != neighbors; });
+    const auto next_id = neighbors ? std::optional{neighbors->next_id} : std::nullopt;
+    const auto previous_id = neighbors ? std::optional{neighbors->previous_id} : std::nullopt;
+    Clock::time_point copy_time = Clock::now();
+    Clock::time_point review_time = copy_time + config_.restore_interval;
+    bool is_copy_failing = false;
+    bool has_adoption_failed = false;
+    has_restored_files_ = false;
+    previous_document_ = {};
+    previous_snapshot_.is_restored = false;
+    do {
+      lock.unlock();
+      const bool is_review_due = Clock::now() >= review_time;
+      if (is_review_due) review_time = Clock::now() + config_.restore_interval;
+      if (is_review_due || !has_restored_files_) {
+        has_restore_failed_ =
+            attempt_task("restore the delivery files from the next site", has_restore_failed_,
+                         [&] { restore_files(stop_token, next_id); });
+      }
+      is_copy_failing =
+          previous_id && attempt_task("copy the previous site's delivery files", is_copy_failing,
+                                      [&] { copy_files(stop_token, *previous_id); });
+      if (!is_copy_failing) copy_time = Clock::now();
+      has_copy_failed_ = is_copy_failing && Clock::now() - copy_time >= config_.restore_interval;
+      if (is_review_due) {
+        has_adoption_failed = attempt_task("adopt another site's delivery files",
+                                           has_adoption_failed, [&] { adopt_files(previous_id); });
+      }
+      lock.lock();
+    } while (!condition_.wait_for(lock, stop_token, config_.copy_interval, [&] {
+      return neighbors_ != neighbors;
+    }) && !stop_token.stop_requested());
   }
 }
 
-void DeliveryCopier::pull_files(const std::stop_token& stop_token, std::uint32_t source_id,
-                                std::uint32_t owner_site_id) {
-  FileRequest request{.requester_site_id = config_.site_id, .owner_site_id = owner_site_id};
-  Versions remote_versions = parse_json(fetch_file(stop_token, source_id, request));
-  Versions files = select_newer_files(std::move(remote_versions), list_versions(owner_site_id));
-  const bool is_restore = owner_site_id == config_.site_id;
-  if (is_restore) set_missing_files(files);
-  if (files.empty()) return;
-  const std::filesystem::path directory = get_directory(owner_site_id);
-  std::filesystem::create_directories(directory);
-  std::uintmax_t directory_size = 0;
-  for (const auto& entry : list_day_files(directory)) directory_size += entry.file_size();
-  while (!files.empty()) {
-    request.name = files.extract(std::prev(files.end())).key();
-    const std::string content = fetch_file(stop_token, source_id, request);
-    if (directory_size += content.size(); directory_size > max_directory_size) {
-      throw std::runtime_error(
-          fmt::format("{} would exceed {} bytes", directory.string(), max_directory_size));
-    }
-    const std::filesystem::path path = directory / request.name;
-    if (is_later_version(parse_totals(content), read_totals(path).value_or(DeliveryTotals{}))) {
-      posix::write_text_file(path, content, posix::FileAccess::owner_only);
-      if (is_restore) spdlog::warn("restored {} from site {}", path.string(), source_id);
-    } else {
-      spdlog::warn("ignored the version of {} at site {}, which lowers a row", path.string(),
-                   source_id);
-    }
-    if (is_restore) set_missing_files(files);
-  }
-  if (!is_restore) remove_expired_files(directory);
+void DeliveryCopier::restore_state(const nlohmann::json& state) {
+  if (has_restored_state_ || !state.is_object()) return;
+  config_.restore_state(state, store_.trusts_state(state));
+  store_.flush_files();
 }
 
-std::string DeliveryCopier::fetch_file(const std::stop_token& stop_token, std::uint32_t source_id,
-                                       FileRequest request) {
+void DeliveryCopier::restore_files(const std::stop_token& stop_token,
+                                   std::optional<std::uint32_t> source_id) {
+  const auto restore_file = [&](const std::string& name, DayFile file) {
+    const bool is_restored = store_.restore_file(name, std::move(file));
+    if (is_restored)
+      spdlog::warn("restored {} from its copy", (store_.get_directory() / name).string());
+    return is_restored;
+  };
+  // This machine has copies of its own site if it was the next site before.
+  const DirectorySnapshot local = copies_.make_snapshot(config_.site_id);
+  restore_state(local.state);
+  for (const auto& [name, version] : select_newer_files(local.versions, store_.list_versions())) {
+    if (std::optional<DayFile> file = copies_.read_file(config_.site_id, name))
+      restore_file(name, std::move(*file));
+  }
+  DirectorySnapshot remote;
+  if (source_id) {
+    Document document{.owner_site_id = config_.site_id};
+    fetch_document(stop_token, *source_id, document);
+    parse_json(document.content).get_to(remote);
+    restore_state(remote.state);
+  }
+  has_restored_state_ = true;
+  has_restored_files_ =
+      !source_id ||
+      pull_files(stop_token, *source_id, config_.site_id,
+                 select_newer_files(remote.versions, store_.list_versions()), restore_file)
+          .empty();
+  if (has_restored_files_) store_.finish_restore();
+}
+
+void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t source_id) {
+  previous_document_.owner_site_id = source_id;
+  fetch_document(stop_token, source_id, previous_document_, copied_hash_);
+  if (previous_document_.content_hash != copied_hash_ || !previous_snapshot_.is_restored)
+    parse_json(previous_document_.content).get_to(previous_snapshot_);
+  const auto select_files = [&](bool includes_other_macs) {
+    return select_newer_files(previous_snapshot_.versions,
+                              copies_.make_snapshot(source_id).versions, includes_other_macs);
+  };
+  const FileVersions newer_files = select_files(true);
+  std::map<std::string, DayFile> changed_files = previous_snapshot_.changed_files;
+  std::erase_if(changed_files,
+                [&](const auto& entry) { return !newer_files.contains(entry.first); });
+  copies_.store_checkpoint(source_id, previous_snapshot_.state, std::move(changed_files));
+  if (!newer_files.empty()) {
+    const FileVersions remaining_files = pull_files(
+        stop_token, source_id, source_id, select_files(true),
+        [&](const std::string& name, const DayFile& file) {
+          // The checkpoint must cover each byte of a copy, or its receipt would count again.
+          if (get_version(file).byte_count != previous_snapshot_.versions.at(name).byte_count)
+            throw std::runtime_error(fmt::format("\"{}\" has changed since its snapshot", name));
+          return copies_.store_file(source_id, name, file);
+        });
+    if (!select_newer_files(remaining_files, copies_.make_snapshot(source_id).versions).empty())
+      return;
+  }
+  copied_hash_ = previous_document_.content_hash;
+}
+
+// The next site then copies them too, so each file is on two machines again.
+void DeliveryCopier::adopt_files(std::optional<std::uint32_t> previous_id) {
+  for (const std::uint32_t site_id : copies_.list_sites()) {
+    const bool is_previous = site_id == previous_id;
+    if (is_previous ? !previous_snapshot_.is_restored : !has_restored_files_) continue;
+    FileVersions files =
+        select_newer_files(copies_.make_snapshot(site_id).versions, store_.list_versions());
+    if (is_previous) files = select_newer_files(std::move(files), previous_snapshot_.versions);
+    for (const auto& [name, version] : files) {
+      std::optional<DayFile> file = copies_.read_file(site_id, name);
+      // The running owner has got the receipts of any larger version again.
+      if (file && is_previous && file->state == FileState::open &&
+          file->site_ids == std::vector{site_id})
+        file->state = FileState::frozen;
+      if (file && store_.adopt_file(name, std::move(*file), site_id))
+        spdlog::info("adopted the delivery file {} of site {}", name, site_id);
+    }
+    if (!is_previous) copies_.remove_site(site_id);
+  }
+}
+
+FileVersions DeliveryCopier::pull_files(const std::stop_token& stop_token, std::uint32_t source_id,
+                                        std::uint32_t owner_site_id, FileVersions files,
+                                        const FileHandler& handle_file) {
+  std::erase_if(files, [&](const auto& entry) {
+    const FileVersion* refused =
+        find_value(refused_versions_, std::pair{owner_site_id, entry.first});
+    return refused != nullptr && *refused == entry.second;
+  });
+  const Clock::time_point deadline = Clock::now() + max_pull_duration;
+  while (!files.empty() && Clock::now() < deadline) {
+    const auto entry = files.extract(std::prev(files.end()));
+    Document document{.owner_site_id = owner_site_id, .name = entry.key()};
+    fetch_document(stop_token, source_id, document);
+    if (handle_file(document.name, parse_day_file(parse_json(document.content)))) continue;
+    spdlog::warn(
+        "ignored the version of {} at site {}: it lowers a row, or this disk has not written it",
+        document.name, source_id);
+    if (refused_versions_.size() == max_refused_count) refused_versions_.clear();
+    refused_versions_[{owner_site_id, document.name}] = entry.mapped();
+  }
+  return files;
+}
+
+void DeliveryCopier::fetch_document(const std::stop_token& stop_token, std::uint32_t source_id,
+                                    Document& document, std::uint64_t copied_hash) {
+  FileRequest request{.requester_site_id = config_.site_id,
+                      .owner_site_id = document.owner_site_id,
+                      .name = document.name,
+                      .copied_hash = copied_hash};
   std::string content;
   std::optional<std::uint64_t> content_hash;
   while (content.size() <= max_day_file_size) {
     request.offset = static_cast<std::uint32_t>(content.size());
     const FilePage page = fetch_page(stop_token, source_id, request);
+    if (page.content_hash == document.content_hash) return;
     if (std::exchange(content_hash, page.content_hash).value_or(page.content_hash) !=
         page.content_hash) {
       throw std::runtime_error(fmt::format("\"{}\" has changed during the transfer", request.name));
     }
     content += to_string_view(page.bytes);
-    if (page.is_last || page.bytes.size() != page_size) return content;
+    if (page.is_last || page.bytes.size() != page_size) {
+      document.content = std::move(content);
+      document.content_hash = page.content_hash;
+      return;
+    }
   }
   throw std::runtime_error(fmt::format("\"{}\" exceeds {} bytes", request.name, max_day_file_size));
 }
@@ -249,12 +334,6 @@ FilePage DeliveryCopier::fetch_page(const std::stop_token& stop_token, std::uint
     }
   }
   throw std::runtime_error(fmt::format("no answer to {} requests", attempt_count));
-}
-
-void DeliveryCopier::set_missing_files(Versions files) {
-  const std::scoped_lock lock{mutex_};
-  missing_files_ = std::move(files);
-  condition_.notify_all();
 }
 
 }  // namespace fogrelay::fleet

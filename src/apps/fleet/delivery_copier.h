@@ -1,5 +1,6 @@
-// Keeps a copy of each scheduler's day files at the next site, and restores those that their owner
-// has lost. See journal/delivery-copies.md.
+// Copies the previous site's delivery files, restores this site's from the next, and adopts the
+// copies that their owner does not hold. See journal/delivery-copies.md and
+// journal/delivery-files.md.
 #pragma once
 
 #include <condition_variable>
@@ -8,7 +9,8 @@
 #include <mutex>
 #include <thread>
 
-#include "apps/fleet/day_files.h"
+#include "apps/fleet/copy_store.h"
+#include "apps/fleet/delivery_store.h"
 #include "wire/messages.h"
 
 namespace fogrelay::fleet {
@@ -22,70 +24,92 @@ struct SiteNeighbors {
 };
 
 struct CopierConfig {
-  std::filesystem::path directory;  // Of the own day files. Copies go to copies/SITE_ID in it.
   std::uint32_t site_id = 0;
   Duration copy_interval{};
+  // Also how long neighbors must stay the same before an adoption, and copies must fail to count.
+  Duration restore_interval{};
   Duration retry_interval = 400ms;  // Of a request.
-  // Sends a FileRequest or a FilePage, which may be lost. It runs on the copier's threads.
+  // These two run on the copier's threads. It sends a FileRequest or a FilePage, which may be lost.
   std::function<void(std::uint32_t site_id, ControlMessage message)> send_message;
+  // Gets the state of a copied checkpoint, and must add a checkpoint that covers it to the store.
+  // It is called again if it throws. Unless `is_trusted`, the state is of another machine of this
+  // site, or the next site has made it up.
+  std::function<void(const nlohmann::json& state, bool is_trusted)> restore_state =
+      [](const nlohmann::json&, bool) {};
 };
 
-// Both directions pull. A file's version is the sum of its bytes, which only increases.
-// Thread-safe.
+// Both directions pull. Thread-safe.
 class DeliveryCopier {
  public:
-  // `neighbors` is nullopt in a cluster of one site.
-  DeliveryCopier(CopierConfig config, std::optional<SiteNeighbors> neighbors);
+  // `neighbors` is nullopt in a cluster of one site. The references must outlive *this.
+  DeliveryCopier(CopierConfig config, DeliveryStore& store, CopyStore& copies,
+                 std::optional<SiteNeighbors> neighbors);
 
-  // These two never wait for the disk.
+  // None of these waits for the disk.
   void set_neighbors(std::optional<SiteNeighbors> neighbors);
   void handle_message(const ControlMessage& message);
-  // Waits for the first comparison with the next site's copies to succeed or time out. Throws
-  // std::runtime_error until one has succeeded, and while that site has files of `period` that
-  // are not yet restored.
-  void check_restored(const std::string& period);
-  // True if the last attempt to copy the previous site's files has failed.
+  // True once the next site has answered, and restore_state has got its state, if it has one.
+  [[nodiscard]] bool has_restored_state() const { return has_restored_state_; }
+  [[nodiscard]] bool has_restore_failed() const { return has_restore_failed_; }
+  // True if the attempts to copy the previous site's files have failed for restore_interval.
   [[nodiscard]] bool has_copy_failed() const { return has_copy_failed_; }
 
  private:
-  using Versions = std::map<std::string, std::uint64_t>;  // By file name.
-  struct Snapshot {
+  using Clock = std::chrono::steady_clock;
+  struct Document {
     std::uint32_t owner_site_id = 0;
     std::string name;
     std::string content;
     std::uint64_t content_hash = 0;
   };
-
-  [[nodiscard]] std::filesystem::path get_directory(std::uint32_t owner_site_id) const;
-  // It omits damaged files.
-  [[nodiscard]] Versions list_versions(std::uint32_t owner_site_id);
+  // Returns false if it refuses the file.
+  using FileHandler = std::function<bool(const std::string& name, DayFile file)>;
 
   void run_server(const std::stop_token& stop_token);
-  void answer_request(const FileRequest& request, Snapshot& snapshot);
+  void answer_request(const FileRequest& request, Document& document);
+  [[nodiscard]] std::optional<std::string> read_document(const FileRequest& request);
 
   void run_client(const std::stop_token& stop_token);
-  // These three throw std::exception if the site of `source_id` does not answer, or a write fails.
-  void pull_files(const std::stop_token& stop_token, std::uint32_t source_id,
-                  std::uint32_t owner_site_id);
-  [[nodiscard]] std::string fetch_file(const std::stop_token& stop_token, std::uint32_t source_id,
-                                       FileRequest request);
+  // The rest throw std::exception if the site of `source_id` does not answer, or a write fails.
+  void restore_state(const nlohmann::json& state);
+  void restore_files(const std::stop_token& stop_token, std::optional<std::uint32_t> source_id);
+  void copy_files(const std::stop_token& stop_token, std::uint32_t source_id);
+  void adopt_files(std::optional<std::uint32_t> previous_id);
+  // Fetches `files`, newest first, and returns those for which it had no time.
+  FileVersions pull_files(const std::stop_token& stop_token, std::uint32_t source_id,
+                          std::uint32_t owner_site_id, FileVersions files,
+                          const FileHandler& handle_file);
+  // Does nothing if `document` has the source's content.
+  void fetch_document(const std::stop_token& stop_token, std::uint32_t source_id,
+                      Document& document, std::uint64_t copied_hash = 0);
   [[nodiscard]] FilePage fetch_page(const std::stop_token& stop_token, std::uint32_t source_id,
                                     FileRequest request);
-  void set_missing_files(Versions files);
 
   CopierConfig config_;
-  std::mutex cache_mutex_;
-  std::map<std::filesystem::path, std::pair<std::filesystem::file_time_type, std::uint64_t>>
-      version_cache_;
+  DeliveryStore& store_;
+  CopyStore& copies_;
+  std::atomic<bool> has_restored_state_ = false;
+  std::atomic<bool> has_restored_files_ = false;
+  std::atomic<bool> has_restore_failed_ = false;
   std::atomic<bool> has_copy_failed_ = false;
+
+  // Of the server thread: the last snapshot that it has offered.
+  std::uint64_t offered_hash_ = 0;
+  std::function<void()> handle_copy_;
+
+  // Of the client thread.
+  Document previous_document_;  // These two are the previous site's snapshot.
+  DirectorySnapshot previous_snapshot_;
+  std::uint64_t copied_hash_ = 0;
+  std::map<std::pair<std::uint32_t, std::string>, FileVersion>
+      refused_versions_;  // By owner and name.
+
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable_any condition_;
   std::optional<SiteNeighbors> neighbors_;
   std::deque<FileRequest> requests_;
   std::uint64_t expected_nonce_ = 0;
   std::optional<FilePage> page_;
-  std::optional<Versions> missing_files_;  // Own ones. Unset until the first comparison.
-  bool has_attempted_restore_ = false;
   std::jthread server_thread_;  // Last, so that they end before the other members do.
   std::jthread client_thread_;
 };

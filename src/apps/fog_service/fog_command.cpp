@@ -9,6 +9,7 @@
 #include "apps/fog_service/identity_store.h"
 #include "apps/fog_service/identity_updater.h"
 #include "apps/fog_service/owner_socket.h"
+#include "apps/fog_service/receipt_file.h"
 #include "drivers/posix/service.h"
 #include "drivers/posix/socket_address.h"
 #include "drivers/webrtc/endpoint.h"
@@ -154,6 +155,12 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
                                   ? file.config.get_source_address(first_site.scheduler)
                                   : loop.get_local_address();
 
+  const std::uint64_t node_id = parse_fog_token(file.config.token).value_or(0);
+  std::optional<ReceiptFile> receipt_file;
+  if (file.state_directory)
+    file.config.initial_receipts =
+        receipt_file.emplace(*file.state_directory, node_id).read_receipts();
+
   const auto endpoint = webrtc::create_endpoint({}, loop.get_network());
   const std::unique_ptr<Network> wrapper =
       hooks.wrap_network ? hooks.wrap_network(*endpoint) : nullptr;
@@ -175,8 +182,7 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   const std::shared_ptr<void> admin_server =
       file.admin_address ? hooks.start_admin_server(*file.admin_address, *node, loop) : nullptr;
 
-  spdlog::info("fog node {} uses UDP {}", parse_fog_token(file.config.token).value_or(0),
-               format_address(file.config.local_address));
+  spdlog::info("fog node {} uses UDP {}", node_id, format_address(file.config.local_address));
   if (file.port_mapping != PortMappingProtocol::off) {
     const auto update_mapping = [&](TimePoint) {
       node->set_mapped_address(port_mapper.get_external_address());
@@ -186,8 +192,12 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   }
   report_refused_token(loop, *node);
   report_fleet_state(loop, *node);
-  loop.add_periodic_task(1s, [&](TimePoint now) { identity_service.update_node(now, *node); });
+  loop.add_periodic_task(1s, [&](TimePoint now) {
+    identity_service.update_node(now, *node);
+    if (receipt_file) receipt_file->update_file(now, node->get_receipts());
+  });
   posix::run_service(loop, *endpoint, [] { spdlog::info("ready"); });
+  if (receipt_file) receipt_file->store_receipts(posix::get_monotonic_time(), node->get_receipts());
   if (owner_service) owner_service->store_exact_usage();
   spdlog::info("stopped");
 }

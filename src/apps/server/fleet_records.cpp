@@ -4,21 +4,26 @@
 
 #include <nlohmann/json.hpp>
 
+#include "apps/fleet/delivery_export.h"
 #include "base/key_text.h"
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/fog_node_registry.h"
 #include "roles/scheduler/pool_exchange.h"
-#include "wire/rehearsal.h"
 
 namespace fogrelay::server {
 namespace {
 
 constexpr Duration collection_interval = 1s;
-constexpr int receipt_periods_per_copy = 4;
+constexpr Duration ledger_review_interval = 250ms;
+constexpr Duration max_copy_interval = 2s;
+constexpr int receipt_periods_per_restore = 4;
+constexpr Duration max_checkpoint_interval = 10min;
+// How long a scheduler without a checkpoint defers earlier receipts while the next site is silent.
+constexpr Duration max_state_wait = 5min;
+constexpr Duration max_drain_extension = 15s;
 constexpr std::string_view directory_name = "deliveries";
-constexpr std::size_t max_match_name_count = 256;
 
 // A JSON array of [node id, version, state, is duplicate, seconds since the last check-in].
 std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
@@ -30,9 +35,9 @@ std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
   return rows.dump();
 }
 
-// `site_ids` is in increasing order.
-std::optional<fleet::SiteNeighbors> find_neighbors(const std::vector<std::uint32_t>& site_ids,
+std::optional<fleet::SiteNeighbors> find_neighbors(std::vector<std::uint32_t> site_ids,
                                                    std::uint32_t site_id) {
+  std::ranges::sort(site_ids);
   const auto index =
       static_cast<std::size_t>(std::ranges::find(site_ids, site_id) - site_ids.begin());
   const std::size_t count = site_ids.size();
@@ -56,30 +61,22 @@ Key256 load_receipt_key(const std::filesystem::path& state_directory) {
   return new_key;
 }
 
-FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop)
-    : store_(state_directory / directory_name) {
+FleetRecords::FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop)
+    : store_(std::move(config)), copies_(store_.get_directory()) {
   loop.add_periodic_task(collection_interval, [this](TimePoint) { collect_deliveries_(); });
   loop.add_metric_source([this](MetricSink& sink) {
     sink.add_count("deliveries_write_failed",
                    "1 while delivered bytes cannot be stored, so that a restart would lose them.",
                    store_.has_write_failed());
   });
-  documents_["/deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
-    prepare_read(query["period"], loop);
-    return fleet::format_totals(store_.read_period(query["period"]));
-  };
-  documents_["/match_deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
-    prepare_read(query["period"], loop);
-    return fleet::format_totals(query.contains("match")
-                                    ? store_.read_period(query["period"], query["match"])
-                                    : store_.sum_matches(query["period"]));
-  };
-}
-
-void FleetRecords::prepare_read(const std::string& period, posix::EventLoop& loop) {
-  fleet::validate_period(period);
-  if (copier_) copier_->check_restored(period);
-  loop.call([this](TimePoint) { collect_deliveries_(); });
+  for (const bool is_by_match : {false, true}) {
+    documents_[is_by_match ? "/match_deliveries" : "/deliveries"] =
+        [this, &loop, is_by_match](const std::map<std::string, std::string>& query) {
+          loop.call([this](TimePoint) { collect_deliveries_(); });
+          return fleet::dump_json(
+              fleet::answer_delivery_query(store_, copies_, query, is_by_match));
+        };
+  }
 }
 
 void FleetRecords::extend_target(admin::AdminTarget& target) {
@@ -88,85 +85,123 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
     apply_others(controls);
     collect_deliveries_();
     matches_ = {.match_start_times = controls.match_start_times};
-    for (const auto& [stream_name, match] : controls.matches.list_matches()) {
-      for (const std::uint32_t tag :
-           {compute_match_tag(match.get_match()), compute_match_tag(match.get_break())}) {
-        std::erase_if(match_names_, [&](const auto& entry) { return entry.first == tag; });
-        if (match_names_.size() >= max_match_name_count) match_names_.erase(match_names_.begin());
-        match_names_.emplace_back(tag, fleet::name_match(controls, stream_name));
-      }
-    }
+    match_names_.update_names(controls);
+  };
+  target.collect_role_status = [this, collect_others =
+                                          target.collect_role_status](admin::ServerStatus& status) {
+    collect_others(status);
+    status.is_drained = review_drain(status.is_drained);
   };
 }
 
-void FleetRecords::restore_ledger(scheduler::DeliveryLedger& ledger) {
+bool FleetRecords::review_drain(bool is_role_drained) {
+  if (!is_role_drained) {
+    drain_end_time_.reset();
+    return false;
+  }
+  const TimePoint now = posix::get_monotonic_time();
+  drain_end_time_ = drain_end_time_.value_or(now + max_drain_extension);
+  collect_deliveries_();
+  store_.close_files();
+  if (!has_neighbors_ || store_.is_copied()) drain_end_time_ = now;
+  return now >= *drain_end_time_;
+}
+
+void FleetRecords::restore_ledger(scheduler::DeliveryLedger& ledger, const nlohmann::json& state,
+                                  bool is_trusted) {
+  const std::uint64_t end_serial = is_trusted ? max_receipt_serial : start_wall_time_ / 1ms;
   scheduler::UsedSerials serials;
   try {
-    if (const nlohmann::json state = store_.recover_checkpoint(); !state.is_null()) {
-      for (const nlohmann::json& row : state.at("serials"))
-        serials[row.at(0)].add_range({row.at(1), row.at(2)});
-      state.at("matches").get_to(match_names_);
-      if (state.contains("first_generation")) {
-        stored_generation_ = state["first_generation"].get<Generation>();
-        ledger.restore_generations(*stored_generation_);
+    if (!state.is_null()) {
+      for (const nlohmann::json& row : state.at("serials")) {
+        const SerialRange range{row.at(1), row.at(2)};
+        if (range.first < end_serial)
+          serials[row.at(0)].add_range(
+              {range.first, std::min(range.count, end_serial - range.first)});
+      }
+      match_names_.restore_names(state.at("matches"));
+      // After a longer stop, fog nodes hold no receipt that is still valid.
+      const std::int64_t now_s = posix::get_wall_time() / 1s;
+      if (is_trusted && state.contains("first_generation") &&
+          state.value("time_s", now_s) >=
+              now_s - (max_checkpoint_interval + receipt_key_lifetime) / 1s) {
+        ledger.restore_generations(state["first_generation"]);
       }
     }
-  } catch (const std::exception& error) {
+  } catch (const nlohmann::json::exception& error) {
     spdlog::error("cannot read deliveries/checkpoint: {}; unconfirmed receipts may count twice",
                   error.what());
   }
   ledger.restore_serials(serials);
+  checkpoint_time_ = infinite_past;
+}
+
+// An empty or old disk lacks the serials that only the next site's copy has.
+void FleetRecords::review_ledger(TimePoint now, scheduler::DeliveryLedger& ledger) {
+  const bool has_given_up =
+      copier_->has_restore_failed() &&
+      (!store_.get_recovered_state().is_null() || now - start_time_ > max_state_wait);
+  if (!has_neighbors_ || copier_->has_restored_state() || has_given_up)
+    ledger.defer_serials_before(0us);
 }
 
 void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventLoop& loop) {
   const Generation generation = ledger.get_first_generation();
-  if (ledger.get_receipt_count() == stored_receipt_count_ && generation == stored_generation_)
+  const TimePoint now = posix::get_monotonic_time();
+  if (ledger.get_receipt_count() == stored_receipt_count_ && generation == stored_generation_ &&
+      now - checkpoint_time_ < max_checkpoint_interval) {
     return;
+  }
+  checkpoint_time_ = now;
   stored_generation_ = generation;
   stored_receipt_count_ = ledger.get_receipt_count();
-  std::map<std::uint32_t, std::string> names{match_names_.begin(), match_names_.end()};
-  names[rehearsal_match_tag] = fleet::name_match({}, std::string{rehearsal_match_name});
   std::map<std::string, fleet::DeliveryTotals> totals;
   for (const scheduler::NodeDelivery& delivery : ledger.take_deliveries())
-    totals[names[delivery.match_tag]][{delivery.node_id, delivery.isp_name}] += delivery.byte_count;
-  const auto serials = std::make_shared<scheduler::UsedSerials>(ledger.copy_used_serials());
-  const auto format_state = [serials, generation, matches = match_names_] {
+    totals[match_names_.get_name(delivery.match_tag)][{delivery.node_id, delivery.isp_name}] +=
+        delivery.byte_count;
+  const auto serials = std::make_shared<const scheduler::UsedSerials>(ledger.copy_used_serials());
+  const Duration wall_time = posix::get_wall_time();
+  const auto format_state = [serials, generation, wall_time, matches = match_names_.list_names()] {
     nlohmann::json rows = nlohmann::json::array();
     for (const auto& [node_id, set] : *serials) {
       for (const auto& [first, count] : set.get_ranges()) rows.push_back({node_id, first, count});
     }
-    return nlohmann::json{
-        {"serials", std::move(rows)}, {"matches", matches}, {"first_generation", generation}};
+    return nlohmann::json{{"serials", std::move(rows)},
+                          {"matches", matches},
+                          {"first_generation", generation},
+                          {"time_s", wall_time / 1s}};
   };
-  const auto handle_sync = [serials, &ledger, &loop] {
-    loop.post([serials, &ledger](TimePoint) { ledger.confirm_serials(std::move(*serials)); });
-  };
-  store_.add_batch(fleet::format_day(posix::get_wall_time()), totals, {format_state, handle_sync});
+  // The calling thread makes the copy of the serials.
+  const auto make_handler =
+      [&](void (scheduler::DeliveryLedger::*confirm)(scheduler::UsedSerials)) {
+        return [serials, confirm, &ledger, &loop] {
+          loop.post([copy = *serials, confirm, &ledger](TimePoint) mutable {
+            (ledger.*confirm)(std::move(copy));
+          });
+        };
+      };
+  store_.add_batch(fleet::format_day(wall_time), totals,
+                   {format_state, make_handler(&scheduler::DeliveryLedger::confirm_serials),
+                    make_handler(&scheduler::DeliveryLedger::confirm_copy)});
 }
 
-void FleetRecords::start_copier(scheduler::Scheduler& scheduler,
-                                const scheduler::SchedulerConfig& config,
-                                const std::filesystem::path& state_directory,
+void FleetRecords::start_copier(Role role, fleet::CopierConfig config, const Settings& settings,
+                                const std::function<std::vector<std::uint32_t>()>& list_site_ids,
                                 posix::EventLoop& loop) {
-  scheduler::PoolExchange& exchange = scheduler.get_exchange();
-  const auto send_message = [&exchange, &loop](std::uint32_t site_id, ControlMessage message) {
-    loop.post([&exchange, site_id, message = std::move(message)](TimePoint now) {
-      exchange.send_message(now, site_id, message);
-    });
+  config.copy_interval = std::min(max_copy_interval, settings.report_interval);
+  config.restore_interval = receipt_periods_per_restore * get_receipt_period(settings);
+  const auto update_neighbors = [this, list_site_ids, site_id = config.site_id] {
+    const std::optional<fleet::SiteNeighbors> neighbors = find_neighbors(list_site_ids(), site_id);
+    has_neighbors_ = neighbors.has_value();
+    return neighbors;
   };
-  fleet::DeliveryCopier& copier = copier_.emplace(
-      fleet::CopierConfig{
-          .directory = state_directory / directory_name,
-          .site_id = config.site_id,
-          .copy_interval = receipt_periods_per_copy * get_receipt_period(config.cluster->settings),
-          .send_message = send_message},
-      find_neighbors(exchange.get_site_ids(), config.site_id));
-  scheduler.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &copier));
-  loop.add_periodic_task(collection_interval, [&, site_id = config.site_id](TimePoint) {
-    copier.set_neighbors(find_neighbors(exchange.get_site_ids(), site_id));
+  fleet::DeliveryCopier& copier =
+      copier_.emplace(std::move(config), store_, copies_, update_neighbors());
+  loop.add_periodic_task(collection_interval, [&copier, update_neighbors](TimePoint) {
+    copier.set_neighbors(update_neighbors());
   });
-  loop.add_metric_source([&copier](MetricSink& sink) {
-    sink.add_count("scheduler_copy_failed",
+  loop.add_metric_source([&copier, role](MetricSink& sink) {
+    sink.add_count(role == Role::edge ? "edge_copy_failed" : "scheduler_copy_failed",
                    "1 while the previous site's delivery files cannot be copied to this one.",
                    copier.has_copy_failed());
   });
@@ -175,10 +210,39 @@ void FleetRecords::start_copier(scheduler::Scheduler& scheduler,
 FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
                            const scheduler::SchedulerConfig& config,
                            const std::filesystem::path& state_directory, posix::EventLoop& loop)
-    : FleetRecords(state_directory, loop) {
-  restore_ledger(scheduler.get_ledger());
-  start_copier(scheduler, config, state_directory, loop);
-  collect_deliveries_ = [this, &scheduler, &loop] { store_ledger(scheduler.get_ledger(), loop); };
+    : FleetRecords({.directory = state_directory / directory_name,
+                    .site_id = config.site_id,
+                    .close_delay = 2 * get_receipt_period(config.cluster->settings),
+                    .freezes_restored_files = true},
+                   loop) {
+  scheduler::DeliveryLedger& ledger = scheduler.get_ledger();
+  scheduler::PoolExchange& exchange = scheduler.get_exchange();
+  restore_ledger(ledger, store_.get_recovered_state(), /*is_trusted=*/true);
+  collect_deliveries_ = [this, &ledger, &loop] { store_ledger(ledger, loop); };
+  const auto send_message = [&exchange, &loop](std::uint32_t site_id, ControlMessage message) {
+    loop.post([&exchange, site_id, message = std::move(message)](TimePoint now) {
+      exchange.send_message(now, site_id, message);
+    });
+  };
+  const auto restore_state = [this, &ledger, &loop](const nlohmann::json& state, bool is_trusted) {
+    loop.call([&](TimePoint) {
+      restore_ledger(ledger, state, is_trusted);
+      collect_deliveries_();
+    });
+  };
+  start_copier(
+      Role::scheduler,
+      {.site_id = config.site_id, .send_message = send_message, .restore_state = restore_state},
+      config.cluster->settings, [&exchange] { return exchange.get_site_ids(); }, loop);
+  scheduler.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &*copier_));
+  if (has_neighbors_) ledger.defer_serials_before(start_wall_time_);
+  const auto process_id =
+      static_cast<std::uint32_t>(Random{generate_system_seed()}.generate_integer() | 1);
+  ledger.require_copies(has_neighbors_ ? process_id : 0);
+  loop.add_periodic_task(ledger_review_interval, [this, &ledger, process_id](TimePoint now) {
+    ledger.require_copies(has_neighbors_ ? process_id : 0);
+    review_ledger(now, ledger);
+  });
   documents_["/boxes"] = [&scheduler, &loop](const auto& /*query*/) {
     return format_boxes(
         loop.call([&](TimePoint) { return scheduler.get_registry().list_boxes(); }));
@@ -187,12 +251,25 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
 
 FleetRecords::FleetRecords(edge::Edge& edge, std::uint32_t site_id,
                            const std::filesystem::path& state_directory, posix::EventLoop& loop)
-    : FleetRecords(state_directory, loop) {
+    : FleetRecords({.directory = state_directory / directory_name, .site_id = site_id}, loop) {
   collect_deliveries_ = [this, &edge, site_id] {
     const std::string day = fleet::format_day(posix::get_wall_time());
     for (const auto& [stream_name, byte_count] : edge.take_player_byte_counts())
       store_.add_bytes(day, site_id, "", byte_count, fleet::name_match(matches_, stream_name));
   };
+  const auto send_message = [&edge, &loop](std::uint32_t destination_id, ControlMessage message) {
+    loop.post([&edge, destination_id, message = std::move(message)](TimePoint now) {
+      edge.send_file_message(now, destination_id, message);
+    });
+  };
+  const auto list_site_ids = [&edge] {
+    std::vector<std::uint32_t> site_ids;
+    for (const Site& site : edge.get_cluster().sites) site_ids.push_back(site.id);
+    return site_ids;
+  };
+  start_copier(Role::edge, {.site_id = site_id, .send_message = send_message},
+               edge.get_cluster().settings, list_site_ids, loop);
+  edge.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &*copier_));
 }
 
 }  // namespace fogrelay::server

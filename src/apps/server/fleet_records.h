@@ -5,6 +5,8 @@
 #include "apps/admin/admin_target.h"
 #include "apps/fleet/delivery_copier.h"
 #include "apps/fleet/delivery_store.h"
+#include "apps/fleet/match_names.h"
+#include "drivers/posix/clock.h"
 #include "roles/edge/edge.h"
 #include "roles/scheduler/scheduler.h"
 
@@ -26,22 +28,34 @@ class FleetRecords {
   void extend_target(admin::AdminTarget& target);
 
  private:
-  FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop);
+  FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop);
 
-  // Runs on the HTTP thread. Throws std::exception if the files of `period` are incomplete.
-  void prepare_read(const std::string& period, posix::EventLoop& loop);
-  void start_copier(scheduler::Scheduler& scheduler, const scheduler::SchedulerConfig& config,
-                    const std::filesystem::path& state_directory, posix::EventLoop& loop);
-  void restore_ledger(scheduler::DeliveryLedger& ledger);
+  // `list_site_ids` runs on the role's thread. The metric's name starts with `role`.
+  void start_copier(Role role, fleet::CopierConfig config, const Settings& settings,
+                    const std::function<std::vector<std::uint32_t>()>& list_site_ids,
+                    posix::EventLoop& loop);
+  // Adds `state`, which is that of a checkpoint, to the ledger. Unless `is_trusted`, it affects
+  // only the serials from before this process.
+  void restore_ledger(scheduler::DeliveryLedger& ledger, const nlohmann::json& state,
+                      bool is_trusted);
+  void review_ledger(TimePoint now, scheduler::DeliveryLedger& ledger);
   void store_ledger(scheduler::DeliveryLedger& ledger, posix::EventLoop& loop);
+  // False while a drained role waits for the copy of its last bytes.
+  [[nodiscard]] bool review_drain(bool is_role_drained);
 
   fleet::DeliveryStore store_;
+  fleet::CopyStore copies_;
   Controls matches_;  // Only the fields about matches.
-  std::vector<std::pair<std::uint32_t, std::string>> match_names_;  // With tags, oldest first.
+  fleet::MatchNames match_names_;
   std::uint64_t stored_receipt_count_ = 0;
-  std::optional<Generation> stored_generation_;  // DeliveryLedger::get_first_generation.
-  std::optional<fleet::DeliveryCopier> copier_;  // Of a scheduler.
-  std::function<void()> collect_deliveries_;     // Runs on the role's thread.
+  Generation stored_generation_ = 0;  // DeliveryLedger::get_first_generation.
+  TimePoint checkpoint_time_ = infinite_past;
+  TimePoint start_time_ = posix::get_monotonic_time();
+  Duration start_wall_time_ = posix::get_wall_time();
+  std::optional<TimePoint> drain_end_time_;
+  bool has_neighbors_ = false;
+  std::function<void()> collect_deliveries_;  // Runs on the role's thread.
+  std::optional<fleet::DeliveryCopier> copier_;
   std::map<std::string, admin::DocumentReader> documents_;
 };
 

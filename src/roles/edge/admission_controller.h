@@ -17,6 +17,7 @@ class AdmissionController {
                       FeedService& feeds, TimePoint now);
 
   void set_sites(const ClusterInfo& cluster) { exchange_.set_sites(cluster); }
+  [[nodiscard]] HeadroomExchange& get_exchange() { return exchange_; }
   // Returns false if the datagram is no neighbor's reply.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
     return exchange_.handle_datagram(now, source, datagram);

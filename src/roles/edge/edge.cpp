@@ -219,6 +219,17 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       byte_counts.emplace(rehearsal_match_name, count);
     return byte_counts;
   }
+  [[nodiscard]] const ClusterInfo& get_cluster() const override { return site_list_.get_cluster(); }
+  void send_file_message(TimePoint now, std::uint32_t site_id,
+                         const ControlMessage& message) override {
+    advance_time(now);
+    const auto site = std::ranges::find(get_cluster().sites, site_id, &Site::id);
+    if (site != get_cluster().sites.end())
+      admission_.get_exchange().send_message(now, *site, message);
+  }
+  void set_file_handler(std::function<void(const ControlMessage&)> handler) override {
+    handle_file_message_ = std::move(handler);
+  }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
   [[nodiscard]] bool is_drained() const override {
     return is_draining_ && feeds_.get_feed_count() == 0 && !players_.has_direct_stripes() &&
@@ -244,6 +255,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       feeds_.handle_update(now, peer, std::get<FeedUpdate>(*message));
     } else if (role == PeerRole::server && std::holds_alternative<HeadroomReport>(*message)) {
       admission_.handle_report(now, peer, std::get<HeadroomReport>(*message));
+    } else if (role == PeerRole::server && handle_file_message_) {
+      handle_file_message_(*message);
     }
     egress_.handle_message(now, peer, *message);
     send_site_list_page(now, peer, std::get_if<PlayerUpdate>(&*message));
@@ -439,6 +452,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   std::set<std::uint64_t> revoked_nodes_;
   std::map<TrackId, std::uint64_t> taken_byte_counts_;
   std::uint64_t taken_rehearsal_count_ = 0;
+  std::function<void(const ControlMessage&)> handle_file_message_;
   bool is_draining_ = false;
   ByteRate control_rate_;
   std::uint64_t control_byte_count_ = 0;

@@ -77,6 +77,11 @@ class Edge : public Node, public InputDecoder {
   virtual void handle_match_change() = 0;
   // The stripe data sent to players since the last call, by stream name or rehearsal_match_name.
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> take_player_byte_counts() = 0;
+  [[nodiscard]] virtual const ClusterInfo& get_cluster() const = 0;  // With the latest site list.
+  // These two carry each FileRequest and FilePage to and from other edges. A message may be lost.
+  virtual void send_file_message(TimePoint now, std::uint32_t site_id,
+                                 const ControlMessage& message) = 0;
+  virtual void set_file_handler(std::function<void(const ControlMessage&)> handler) = 0;
   // A draining edge keeps serving, and asks its fog nodes and players to move.
   virtual void set_draining(bool is_draining) = 0;
   // True once a draining edge feeds no fog node and serves no player.

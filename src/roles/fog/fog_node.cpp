@@ -55,7 +55,9 @@ class FogNodeImpl final : public FogNode {
                random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, tracks_, table_),
         now_(now),
-        edge_input_time_(now) {}
+        edge_input_time_(now) {
+    receipts_.restore_receipts(now, std::exchange(config_.initial_receipts, {}));
+  }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
@@ -80,7 +82,8 @@ class FogNodeImpl final : public FogNode {
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
       if (reply->introduction) puncher_.add_target(now, *reply->introduction, heartbeat_.nat_type);
-      if (reply->receipt_status) receipts_.handle_status(reply->site_id, *reply->receipt_status);
+      if (reply->receipt_status)
+        receipts_.handle_status(now, reply->site_id, *reply->receipt_status);
       if (reply->queue_delay) {
         scheduler_delay_ = *reply->queue_delay;
         update_stripe_indices();
@@ -191,9 +194,7 @@ class FogNodeImpl final : public FogNode {
     return feed_.lacks_stripes() ? BoxState::no_stripes : BoxState::connecting;
   }
   [[nodiscard]] bool has_subscribers() const override { return table_.get_served_count() > 0; }
-  [[nodiscard]] bool has_unconfirmed_receipts() const override {
-    return receipts_.count_unconfirmed_receipts() > 0;
-  }
+  [[nodiscard]] const ReceiptCollector& get_receipts() const override { return receipts_; }
 
  private:
   [[nodiscard]] TimePoint get_send_time() const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/node.h"
+#include "roles/fog/receipt_collector.h"
 #include "transport/check_in.h"
 #include "wire/cluster.h"
 
@@ -25,6 +26,7 @@ struct FogConfig : NodeConfig {
   std::function<void(const ClusterInfo& cluster, const std::string& token)> handle_identity_change =
       [](const ClusterInfo&, const std::string&) {};
   std::uint64_t initial_sent_byte_count = 0;
+  std::vector<HeldReceipt> initial_receipts;  // Those that an earlier node has left.
 };
 
 // is_ready(): the node is registered with a scheduler and receives its feed.
@@ -39,8 +41,7 @@ class FogNode : public Node {
   [[nodiscard]] virtual std::uint64_t get_sent_byte_count() const = 0;
   [[nodiscard]] virtual BoxState get_state() const = 0;
   [[nodiscard]] virtual bool has_subscribers() const = 0;
-  // True while shut_down could lose receipts that no scheduler has stored.
-  [[nodiscard]] virtual bool has_unconfirmed_receipts() const { return false; }
+  [[nodiscard]] virtual const ReceiptCollector& get_receipts() const = 0;
 };
 
 // `network` must outlive the result. Throws std::invalid_argument if config.token is malformed.

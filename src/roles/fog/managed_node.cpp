@@ -76,11 +76,13 @@ void ManagedNode::review_state(TimePoint now) {
   plan_update(now);
   // A revoked node keeps its channels, so that it serves again within seconds of its restoration.
   const bool is_needed = !check_ins_.get_reply().is_fleet_idle ||
-                         now - update_time_ < update_duration || node_->has_unconfirmed_receipts();
+                         now - update_time_ < update_duration ||
+                         get_receipts().count_unconfirmed_receipts() > 0;
   if ((is_needed != is_awake_ || has_new_identity_) && !node_->has_subscribers()) {
     is_awake_ = is_needed;
     node_->shut_down(now);
     config_.initial_sent_byte_count = node_->get_sent_byte_count();
+    config_.initial_receipts = get_receipts().list_receipts(now);
     replace_node(now);
   }
   if (const std::size_t wire_size = check_ins_.send_if_due(now, get_state())) {
@@ -89,6 +91,8 @@ void ManagedNode::review_state(TimePoint now) {
 }
 
 void ManagedNode::plan_update(TimePoint now) {
+  if (std::exchange(update_id_, check_ins_.get_reply().update_id) != update_id_)
+    update_attempt_count_ = 0;
   const std::uint32_t exponent = std::min(update_attempt_count_, max_update_backoff_exponent);
   if (!check_ins_.get_reply().needs_update) {
     update_attempt_count_ = 0;
@@ -102,6 +106,7 @@ void ManagedNode::replace_node(TimePoint now) {
   has_new_identity_ = false;
   config_.random_seed = random_.generate_key<Key256>();
   FogConfig node_config = config_;
+  config_.initial_receipts = std::vector<HeldReceipt>{};
   node_config.handle_identity_change = [this](const ClusterInfo& cluster,
                                               const std::string& token) {
     auto updated_cluster = std::make_shared<ClusterInfo>(cluster);

@@ -35,6 +35,9 @@ class ManagedNode final : public FogNode {
   }
   [[nodiscard]] BoxState get_state() const override;
   [[nodiscard]] bool has_subscribers() const override { return node_->has_subscribers(); }
+  [[nodiscard]] const ReceiptCollector& get_receipts() const override {
+    return node_->get_receipts();
+  }
 
   [[nodiscard]] const ClusterInfo& get_cluster() const { return *config_.cluster; }
   // Takes effect once the node has no subscriber. `token` must have the same node id.
@@ -63,6 +66,7 @@ class ManagedNode final : public FogNode {
   TimePoint review_time_;
   TimePoint update_time_ = infinite_past;  // When the node last woke to get an update.
   std::uint32_t update_attempt_count_ = 0;
+  std::uint32_t update_id_ = 0;  // Of those attempts.
 };
 
 }  // namespace fogrelay::fog

@@ -12,6 +12,13 @@
 
 namespace fogrelay::fog {
 
+struct HeldReceipt {
+  std::uint32_t site_id = 0;
+  Receipt receipt;
+  Duration age{};
+  bool is_open = false;  // The player may still submit a higher count.
+};
+
 class ReceiptCollector {
  public:
   // Sends the report to the scheduler of `site_id`. It may be lost.
@@ -24,7 +31,7 @@ class ReceiptCollector {
                                                           std::uint64_t subscription_id,
                                                           const SubscriptionUpdate& update);
   void end_subscription(TimePoint now, std::uint64_t subscription_id);
-  void handle_status(std::uint32_t site_id, const ReceiptStatus& status);
+  void handle_status(TimePoint now, std::uint32_t site_id, const ReceiptStatus& status);
   // While `has_backlog`, periodic offers and reports wait for up to one further receipt period.
   // They would otherwise use the spare upload that drains the stripe queue.
   void set_backlog(bool has_backlog) { deferral_ = has_backlog ? period_ : 0us; }
@@ -34,6 +41,12 @@ class ReceiptCollector {
   void flush_receipts(TimePoint now);
 
   [[nodiscard]] std::size_t count_unconfirmed_receipts() const;
+  // True while a scheduler has left receipts unconfirmed for longer than it takes to store them.
+  [[nodiscard]] bool has_overdue_receipts(TimePoint now) const;
+  // The unconfirmed receipts, and the latest of each subscription.
+  [[nodiscard]] std::vector<HeldReceipt> list_receipts(TimePoint now) const;
+  // Takes over the result of list_receipts of an earlier collector. Call it first.
+  void restore_receipts(TimePoint now, const std::vector<HeldReceipt>& receipts);
 
  private:
   struct Subscription {
@@ -46,13 +59,18 @@ class ReceiptCollector {
     Receipt receipt;
     TimePoint close_time;
     TimePoint due_time;
+    bool is_sent = false;
   };
   struct Scheduler {
     Key128 proof_key{};
     std::uint64_t first_serial = 0;  // Of this process. Zero until the first status.
     std::set<std::uint64_t> open_serials;
     std::map<std::uint64_t, ClosedReceipt> closed_receipts;  // By serial.
+    // Stored by the scheduler's process of `process_id`, but not yet copied to another site.
+    std::map<std::uint64_t, ClosedReceipt> uncopied_receipts;
+    std::uint32_t process_id = 0;
     TimePoint report_time = infinite_past;
+    TimePoint unanswered_time = infinite_future;  // Of the first receipt since the last status.
   };
 
   void close_serial(TimePoint now, const ReceiptOffer& offer, const Receipt& receipt,

@@ -12,7 +12,9 @@ constexpr Duration sweep_interval = 1min;
 constexpr Duration node_lifetime = 3 * receipt_key_lifetime;
 constexpr Duration max_serial_extension = 10s;  // By lost offers, beyond a second period.
 constexpr std::size_t max_range_count = 2048;   // For each node.
-constexpr std::size_t max_status_header_size = 32;
+constexpr std::size_t max_status_header_size = 48;
+constexpr Duration max_retired_use_duration = 2min;  // For each node.
+constexpr Duration max_retired_use_gap = 6s;         // A longer one counts as an outage.
 constexpr std::size_t max_range_size = 18;
 
 bool is_revoked(const std::map<std::uint64_t, TimePoint>& times, TimePoint now, std::uint64_t id) {
@@ -33,12 +35,23 @@ std::vector<SerialRange> select_ranges(const SerialSet& serials, const ReceiptRe
   std::vector<SerialRange> ranges{serials.get_ranges().rbegin(), serials.get_ranges().rend()};
   if (ranges.size() <= max_count) return ranges;
   std::ranges::stable_partition(ranges, [&](const SerialRange& range) {
-    return std::ranges::any_of(report.receipts, [&](const Receipt& receipt) {
-      return receipt.serial - range.first < range.count;
-    });
+    return report.first_open_serial - range.first < range.count ||
+           std::ranges::any_of(report.receipts, [&](const Receipt& receipt) {
+             return receipt.serial - range.first < range.count;
+           });
   });
   ranges.resize(max_count);
   return ranges;
+}
+
+// Returns the lowest serial of `serials` that `copied` lacks, or nullopt.
+std::optional<std::uint64_t> find_first_uncopied(const SerialSet& serials,
+                                                 const SerialSet& copied) {
+  for (const auto& [first, count] : serials.get_ranges()) {
+    if (const std::uint64_t serial = copied.find_next_absent(first); serial - first < count)
+      return serial;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -76,11 +89,16 @@ ReceiptStatus DeliveryLedger::handle_report(TimePoint now, Duration wall_time,
   // The clock keeps a new process of the node above the serials that its predecessor has offered.
   ReceiptStatus status{.end_serial = std::max(node.serials.get_end_serial(),
                                               static_cast<std::uint64_t>(wall_time / 1ms)),
-                       .proof_key = derive_proof_key(node_id)};
+                       .proof_key = derive_proof_key(node_id),
+                       .process_id = process_id_};
   if (const SerialSet* stored =
           stored_serials_ ? find_value(*stored_serials_, node_id) : &node.serials) {
     status.stored_ranges =
         select_ranges(*stored, report, (max_reply_size - max_status_header_size) / max_range_size);
+    if (process_id_ != 0) {
+      if (const auto serial = find_first_uncopied(*stored, copied_serials_[node_id]))
+        status.first_uncopied_serial = std::max<std::uint64_t>(*serial, 1);
+    }
   }
   return status;
 }
@@ -99,10 +117,26 @@ void DeliveryLedger::handle_final_receipts(TimePoint now, Duration wall_time,
   }
 }
 
+bool DeliveryLedger::try_use_retired_key(TimePoint now, NodeAccount& node,
+                                         std::uint8_t generation) {
+  const Duration gap = now - std::exchange(node.retired_use_time, now);
+  if (generation > node.retired_generation || gap > ReceiptKeys::retirement_delay) {
+    node.retired_generation = generation;
+    node.retired_use_duration = 0us;
+  } else {
+    node.retired_use_duration += std::min(gap, max_retired_use_gap);
+  }
+  return node.retired_use_duration < max_retired_use_duration;
+}
+
 void DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id,
                                     NodeAccount& node, const Receipt& receipt) {
-  if (receipt.serial >= max_receipt_serial || node.serials.contains_serial(receipt.serial)) return;
-  if (const auto account_id = keys_.verify_receipt(wall_time, node_id, receipt)) {
+  if (receipt.serial < deferred_end_serial_ || receipt.serial >= max_receipt_serial ||
+      node.serials.contains_serial(receipt.serial))
+    return;
+  const auto account_id = keys_.verify_receipt(wall_time, node_id, receipt);
+  if (account_id &&
+      (!keys_.is_retired(receipt) || try_use_retired_key(now, node, receipt.key_id.front()))) {
     receipt_time_ = now;
     auto byte_count = static_cast<std::uint32_t>(std::min<double>(
         receipt.byte_count,
@@ -169,9 +203,12 @@ UsedSerials DeliveryLedger::copy_used_serials() const {
 }
 
 void DeliveryLedger::restore_serials(const UsedSerials& serials) {
-  for (const auto& [node_id, set] : serials)
-    nodes_[node_id] = {.serials = set, .use_time = tick_time_};
-  stored_serials_ = serials;
+  for (const auto& [node_id, set] : serials) {
+    NodeAccount& node = nodes_[node_id];
+    node.use_time = tick_time_;
+    for (const SerialRange& range : set.get_ranges()) add_serials(node.serials, range);
+  }
+  if (!stored_serials_) stored_serials_ = serials;
 }
 
 Key128 DeliveryLedger::derive_proof_key(std::uint64_t node_id) const {

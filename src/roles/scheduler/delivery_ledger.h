@@ -60,8 +60,19 @@ class DeliveryLedger {
   // Increases with each receipt that changes the result of copy_used_serials.
   [[nodiscard]] std::uint64_t get_receipt_count() const { return receipt_count_; }
   // An owner with a disk calls this before the first message. Nodes then get only the confirmations
-  // of confirm_serials. Without the call, as in the simulator, they get them at once.
+  // of confirm_serials. Without the call, as in the simulator, they get them at once. A further
+  // call adds to the used serials.
   void restore_serials(const UsedSerials& serials);
+  // While the used serials may be incomplete, those that were offered before `wall_time` do not
+  // count, and nodes repeat their receipts. Zero ends that.
+  void defer_serials_before(Duration wall_time) {
+    deferred_end_serial_ = static_cast<std::uint64_t>(wall_time / 1ms);
+  }
+  // With a `process_id` other than zero, which must be random, nodes keep each stored receipt until
+  // confirm_copy covers it.
+  void require_copies(std::uint32_t process_id) { process_id_ = process_id; }
+  // `serials` is a result of copy_used_serials that needs no further copy.
+  void confirm_copy(UsedSerials serials) { copied_serials_ = std::move(serials); }
   // Store the result whenever it changes, and restore it before the first message. Otherwise a
   // restart ends the receipt keys of a retired generation at once.
   [[nodiscard]] Generation get_first_generation() const { return keys_.get_first_generation(); }
@@ -82,11 +93,17 @@ class DeliveryLedger {
     std::string isp_name;
     std::map<std::uint32_t, std::uint64_t> byte_counts;  // Since take_deliveries, by match tag.
     TimePoint use_time;
-    std::uint64_t first_serial = 0;  // Of the node's present process.
-    TimePoint start_time;            // Of the first report with first_serial.
+    std::uint64_t first_serial = 0;              // Of the node's present process.
+    TimePoint start_time;                        // Of the first report with first_serial.
+    TimePoint retired_use_time = infinite_past;  // Of the last receipt with a retired key.
+    Duration retired_use_duration{};             // For how long such receipts have kept arriving.
+    std::uint8_t retired_generation = 0;         // The highest of those receipts.
   };
   using RevocationTimes = std::map<std::uint64_t, TimePoint>;  // When each takes effect.
 
+  // For a receipt with a retired key, which a thief could have forged.
+  [[nodiscard]] static bool try_use_retired_key(TimePoint now, NodeAccount& node,
+                                                std::uint8_t generation);
   void credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id, NodeAccount& node,
                       const Receipt& receipt);
   void update_revocations(RevocationTimes& times, const std::set<std::uint64_t>& ids) const;
@@ -98,6 +115,9 @@ class DeliveryLedger {
   AccountQuotas quotas_;
   std::map<std::uint64_t, NodeAccount> nodes_;
   std::optional<UsedSerials> stored_serials_;
+  UsedSerials copied_serials_;
+  std::uint32_t process_id_ = 0;  // Zero: no site copies the serials.
+  std::uint64_t deferred_end_serial_ = 0;
   RevocationTimes revoked_nodes_;
   RevocationTimes revoked_accounts_;
   TimePoint start_time_;

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "wire/credentials.h"
+
 namespace fogrelay::scheduler {
 namespace {
 
@@ -38,6 +40,11 @@ void FogNodeRegistry::handle_check_in(TimePoint now, const Address& source, Byte
         .is_revoked = revoked_node_ids_.contains(check_in->node_id),
         .is_duplicate = record_check_in(*check_in),
         .needs_update = token != tokens.begin() || check_in->site_list_version < site_list_version};
+    if (reply.needs_update) {
+      const Key256 digest = derive_key(
+          {}, "update id", {to_big_endian(site_list_version), to_byte_view(tokens.front())});
+      reply.update_id = read_big_endian<std::uint32_t>(digest.data()) >> 4;  // A varint of 4 bytes.
+    }
   }
   // The source address is not validated.
   const Bytes reply_packet = write_check_in_reply(reply, *token, packet);

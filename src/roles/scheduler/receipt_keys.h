@@ -15,7 +15,7 @@ class ReceiptKeys {
  public:
   // A retired generation stays valid until the scheduler has run for this long without a restart,
   // so that fog nodes can submit the receipts that they hold.
-  static constexpr Duration retirement_delay = 2min;
+  static constexpr Duration retirement_delay = max_receipt_age;
 
   // `keys` must outlive *this.
   ReceiptKeys(const KeyRing& keys, std::uint32_t site_id, TimePoint now);
@@ -27,6 +27,9 @@ class ReceiptKeys {
   // Makes the generations from `first_generation` on valid. Those that the key ring has retired
   // expire after retirement_delay.
   void restore_generations(TimePoint now, Generation first_generation);
+  [[nodiscard]] bool is_retired(const Receipt& receipt) const {
+    return receipt.key_id.front() < keys_.get_phase().first_accepted;
+  }
   [[nodiscard]] ReceiptKey issue_key(Duration wall_time, std::uint64_t account_id) const;
   // Returns the account that has signed `receipt` for `node_id` and this site, with a valid key.
   [[nodiscard]] std::optional<std::uint64_t> verify_receipt(Duration wall_time,

@@ -10,8 +10,12 @@ namespace fogrelay::scheduler {
 class SerialSet {
  public:
   [[nodiscard]] bool contains_serial(std::uint64_t serial) const {
+    return find_next_absent(serial) != serial;
+  }
+  // The lowest serial from `serial` on that the set lacks.
+  [[nodiscard]] std::uint64_t find_next_absent(std::uint64_t serial) const {
     const auto range = std::ranges::upper_bound(ranges_, serial, {}, get_end);
-    return range != ranges_.end() && range->first <= serial;
+    return range != ranges_.end() && range->first <= serial ? get_end(*range) : serial;
   }
   void add_range(const SerialRange& range) {
     const auto first = std::ranges::lower_bound(ranges_, range.first, {}, get_end);

@@ -8,6 +8,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_neighbor_count = 8;
+constexpr std::size_t max_other_peer_count = 4;
 constexpr std::uint32_t max_hop_count = 3;  // Ends the circulation of an outdated JoinReferral.
 constexpr Duration report_lifetime = 2s;
 // A silent neighbor may be saturated, or dead.
@@ -28,7 +29,9 @@ double get_headroom(const HeadroomReport& report) {
 
 HeadroomExchange::HeadroomExchange(const NodeConfig& config, std::uint32_t site_id,
                                    const ClientIdentity& identity, Network& network)
-    : site_id_(site_id), neighbors_(SiteService::edge, config.resolve_address, identity, network) {
+    : site_id_(site_id),
+      neighbors_(SiteService::edge, config.resolve_address, identity, network),
+      other_peers_(SiteService::edge, config.resolve_address, identity, network) {
   set_sites(*config.cluster);
 }
 
@@ -42,11 +45,15 @@ void HeadroomExchange::set_sites(const ClusterInfo& cluster) {
       rank_sites(cluster, SiteService::edge, site_id_, std::nullopt, max_neighbor_count + 1);
   std::erase_if(sites, std::not_fn(is_other));
   neighbors_.set_peers(std::move(sites));
+  other_peers_.set_peers({});
 }
 
 bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   Neighbor* neighbor = neighbors_.find_server(source);
-  if (neighbor == nullptr) return false;
+  if (neighbor == nullptr) {
+    PeerConnection* peer = other_peers_.find_sender(source, datagram);
+    return peer != nullptr && peer->receive_datagram(now, datagram).message.has_value();
+  }
   // The neighbor may also be a client of this edge, from the same address.
   const auto message = neighbor->receive_datagram(now, datagram).message;
   if (const auto* report = message ? std::get_if<HeadroomReport>(&*message) : nullptr) {
@@ -66,6 +73,27 @@ void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
     if (neighbors_.update_address(now, neighbor)) neighbor.rtt_baseline = {};
     neighbor.send_request(now, report);
   }
+}
+
+void HeadroomExchange::send_message(TimePoint now, const Site& site,
+                                    const ControlMessage& message) {
+  const auto find_peer = [&](auto& peers) -> PeerConnection* {
+    const auto peer = std::ranges::find(peers, site.id,
+                                        [](const PeerConnection& other) { return other.site.id; });
+    return peer == peers.end() ? nullptr : &*peer;
+  };
+  PeerConnection* peer = find_peer(neighbors_);
+  if (peer == nullptr) {
+    if (find_peer(other_peers_) == nullptr) {
+      std::vector<Site> sites{site};
+      for (const PeerConnection& other : other_peers_) sites.push_back(other.site);
+      sites.resize(std::min(sites.size(), max_other_peer_count));
+      other_peers_.set_peers(std::move(sites));
+    }
+    peer = find_peer(other_peers_);
+    other_peers_.update_address(now, *peer);
+  }
+  std::visit([&](const auto& value) { peer->send_notification(now, value); }, message);
 }
 
 // A queue at this edge delays or drops its exchanges with all neighbors, and one at a neighbor only

@@ -30,6 +30,8 @@ class HeadroomExchange {
   // Returns false if the datagram is for the edge's own channel server.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void send_reports(TimePoint now, HeadroomReport report);
+  // Sends `message` once to any other edge, on this edge's own channel.
+  void send_message(TimePoint now, const Site& site, const ControlMessage& message);
   // Tells `detector` if the neighbors' replies show that this edge's egress is saturated.
   void detect_saturation(TimePoint now, std::uint32_t feed_count, bool are_origins_silent,
                          OverloadDetector& detector) const;
@@ -71,6 +73,7 @@ class HeadroomExchange {
 
   std::uint32_t site_id_;
   PeerSet<Neighbor> neighbors_;
+  PeerSet<PeerConnection> other_peers_;  // The latest of send_message that are no neighbors.
   std::vector<std::uint32_t> other_site_ids_;
   double reported_surplus_ = 0;
 };

@@ -24,6 +24,10 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 struct FakeEdge final : edge::Edge {
+  [[nodiscard]] const ClusterInfo& get_cluster() const override { return cluster; }
+  void send_file_message(TimePoint, std::uint32_t, const ControlMessage&) override {}
+  void set_file_handler(std::function<void(const ControlMessage&)>) override {}
+  ClusterInfo cluster;
   DecodeResult decode_datagram(ByteView /*datagram*/, Bytes& /*output*/) const override {
     return DecodeResult::not_decoded;
   }

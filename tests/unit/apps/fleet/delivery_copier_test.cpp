@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "apps/fleet/delivery_export.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/text_file.h"
 
@@ -19,7 +20,7 @@ constexpr const char* file_name = "2020-01-08.main@2020-01-08T20:00:00Z.0.json";
 std::string make_content(std::uint64_t byte_count) {
   DeliveryTotals totals;
   for (std::uint64_t node_id = 0; node_id < 500; ++node_id) totals[{node_id, "North"}] = byte_count;
-  return format_totals(totals);
+  return format_totals(totals).dump();
 }
 
 bool wait_until(const std::function<bool()>& condition) {
@@ -31,6 +32,19 @@ bool wait_until(const std::function<bool()>& condition) {
   return true;
 }
 
+struct Site {
+  Site(const fs::path& directory, const CopierConfig& config)
+      : store({directory, config.site_id, 1h, true}),
+        copies(directory),
+        copier(config, store, copies,
+               SiteNeighbors{(config.site_id + site_count - 1) % site_count,
+                             (config.site_id + 1) % site_count}) {}
+
+  DeliveryStore store;
+  CopyStore copies;
+  DeliveryCopier copier;
+};
+
 // The network loses every fifth message, and repeats the others.
 class DeliveryCopierTest : public testing::Test {
  protected:
@@ -40,17 +54,20 @@ class DeliveryCopierTest : public testing::Test {
   }
   void start_site(std::uint32_t id) {
     const std::scoped_lock lock{mutex};
-    copiers.at(id) = std::make_unique<DeliveryCopier>(
-        CopierConfig{root / std::to_string(id), id, 20ms, 50ms,
-                     std::bind_front(&DeliveryCopierTest::send_message, this)},
-        SiteNeighbors{(id + site_count - 1) % site_count, (id + 1) % site_count});
+    const auto restore_state = [this](const nlohmann::json& state, bool is_trusted) {
+      (is_trusted ? restored_count : untrusted_count) = state.value("count", 0);
+    };
+    sites.at(id) = std::make_unique<Site>(
+        root / std::to_string(id),
+        CopierConfig{id, 20ms, 100ms, 50ms,
+                     std::bind_front(&DeliveryCopierTest::send_message, this), restore_state});
   }
   void start_sites() {
     for (std::uint32_t id = 0; id < site_count; ++id) start_site(id);
   }
   void stop_site(std::uint32_t id) {
     std::unique_lock lock{mutex};
-    const std::unique_ptr<DeliveryCopier> copier = std::move(copiers.at(id));
+    const std::unique_ptr<Site> site = std::move(sites.at(id));
     lock.unlock();
   }
   void send_message(std::uint32_t id, const ControlMessage& message) {
@@ -58,28 +75,74 @@ class DeliveryCopierTest : public testing::Test {
     if (const auto* page = std::get_if<FilePage>(&message); page != nullptr && page->nonce < 10)
       answered_nonce_mask |= 1U << page->nonce;
     const std::scoped_lock lock{mutex};
-    if (++message_count % 5 == 0 || !copiers.at(id) ||
+    if (++message_count % 5 == 0 || !sites.at(id) ||
         (drops_file_requests && request != nullptr && !request->name.empty())) {
       return;
     }
-    for (int count = 0; count < 2; ++count) copiers.at(id)->handle_message(message);
+    for (int count = 0; count < 2; ++count) sites.at(id)->copier.handle_message(message);
   }
   void write_file(const fs::path& path, const std::string& content) const {
     fs::create_directories((root / path).parent_path());
     posix::write_text_file(root / path, content, posix::FileAccess::owner_only);
   }
   [[nodiscard]] bool wait_for_content(const fs::path& path, const std::string& content) const {
-    return wait_until([&] {
-      return fs::exists(root / path) &&
-             posix::read_text_file(root / path, max_day_file_size) == content;
-    });
+    return wait_until([&] { return has_content(path, content); });
+  }
+  [[nodiscard]] std::optional<DayFile> read_file(const fs::path& path) const {
+    return DeliveryDirectory{root / path.parent_path()}.read_file(path.filename());
+  }
+  [[nodiscard]] bool has_content(const fs::path& path, const std::string& content) const {
+    const std::optional<DayFile> file = read_file(path);
+    return file && format_totals(file->totals).dump() == content;
+  }
+  // Credits `byte_count` at the site, with a checkpoint that has the same count.
+  void add_credit(std::uint32_t id, std::uint64_t byte_count) {
+    sites.at(id)->store.add_batch("2020-01-08", {{"", {{{1, ""}, byte_count}}}},
+                                  {[=] {
+                                     return nlohmann::json{{"count", byte_count}};
+                                   },
+                                   [] {}, [=, this] { copied_count = byte_count; }});
+    sites.at(id)->store.flush_files();
+  }
+  void add_copied_credit(std::uint32_t id, std::uint64_t byte_count) {
+    add_credit(id, byte_count);
+    ASSERT_TRUE(wait_until([&] { return copied_count == byte_count; }));
+  }
+  // Exports from the running sites.
+  std::uint64_t export_bytes(const std::set<std::uint32_t>& excluded_ids = {}) {
+    const auto query_site = [&](std::uint32_t id, std::map<std::string, std::string> query) {
+      query["period"] = "2020-01";
+      return answer_delivery_query(sites.at(id)->store, sites.at(id)->copies, query, false);
+    };
+    DeliveryExport files{excluded_ids};
+    for (std::uint32_t id = 0; id < site_count; ++id) {
+      if (sites.at(id)) files.add_answer(id, query_site(id, {}));
+    }
+    gaps = files.list_gaps();
+    return get_version({files.sum_files([&](std::uint32_t id, const std::string& paths) {
+             return query_site(id, {{"paths", paths}});
+           })})
+        .byte_count;
+  }
+  // Sites 1 and 2 remain, and site 2 gets a copy of what site 1 adopts.
+  void remove_first_site() {
+    stop_site(0);
+    sites[1]->copier.set_neighbors(SiteNeighbors{2, 2});
+    sites[2]->copier.set_neighbors(SiteNeighbors{1, 1});
+    ASSERT_TRUE(wait_until([&] {
+      return !fs::exists(root / "1/copies/0") && !list_day_files(root / "2/copies/1").empty();
+    }));
   }
 
   const fs::path root = testing::TempDir() + "delivery-copies-" + std::to_string(getpid());
   const fs::path own_path = fs::path{"0"} / file_name;
   const fs::path copy_path = fs::path{"1/copies/0"} / file_name;
   std::mutex mutex;
-  std::array<std::unique_ptr<DeliveryCopier>, site_count> copiers;
+  std::array<std::unique_ptr<Site>, site_count> sites;
+  std::atomic<std::uint64_t> copied_count = 0;
+  std::atomic<int> restored_count = 0;
+  std::atomic<int> untrusted_count = 0;
+  std::vector<std::string> gaps;
   int message_count = 0;
   std::atomic<bool> drops_file_requests = false;
   std::atomic<std::uint32_t> answered_nonce_mask = 0;
@@ -91,13 +154,14 @@ TEST_F(DeliveryCopierTest, CopiesEachVersionToTheNextSite) {
     write_file(own_path, make_content(byte_count));
     EXPECT_TRUE(wait_for_content(copy_path, make_content(byte_count)));
   }
-  EXPECT_FALSE(fs::exists(root / "2/copies"));
+  EXPECT_FALSE(fs::exists(root / "2/copies/0"));
 }
 
 TEST_F(DeliveryCopierTest, RestoresAnAbsentDamagedOrOldFile) {
   write_file(copy_path, make_content(2));
   start_sites();
   ASSERT_TRUE(wait_for_content(own_path, make_content(2)));
+  ASSERT_TRUE(wait_until([&] { return read_file(copy_path).value().mac != 0; }));
   for (const std::string& content : {std::string{"[[1,"}, make_content(1)}) {
     stop_site(0);
     write_file(own_path, content);
@@ -106,32 +170,112 @@ TEST_F(DeliveryCopierTest, RestoresAnAbsentDamagedOrOldFile) {
   }
 }
 
-TEST_F(DeliveryCopierTest, RefusesEveryPeriodUntilTheNextSiteHasAnswered) {
-  write_file(copy_path, make_content(2));
-  start_site(0);
-  EXPECT_THROW(copiers[0]->check_restored("2020-01"), std::runtime_error);
-  start_site(1);
-  ASSERT_TRUE(wait_for_content(own_path, make_content(2)));
-  EXPECT_NO_THROW(copiers[0]->check_restored("2020-02"));
-}
-
-TEST_F(DeliveryCopierTest, RefusesAPeriodUntilItsFilesAreRestored) {
+TEST_F(DeliveryCopierTest, ExportCountsAFileThatIsNotYetRestored) {
   write_file(copy_path, make_content(2));
   drops_file_requests = true;
   start_sites();
-  const auto is_refused = [&](const std::string& period) {
-    try {
-      copiers[0]->check_restored(period);
-      return false;
-    } catch (const std::runtime_error&) {
-      return true;
-    }
-  };
-  EXPECT_TRUE(wait_until([&] { return is_refused("2020-01"); }));
-  EXPECT_FALSE(is_refused("2020-02"));
+  EXPECT_EQ(export_bytes(), 1000);
+  EXPECT_FALSE(fs::exists(root / own_path));
   drops_file_requests = false;
-  EXPECT_TRUE(wait_until([&] { return !is_refused("2020-01"); }));
-  EXPECT_TRUE(fs::exists(root / own_path));
+  ASSERT_TRUE(wait_for_content(own_path, make_content(2)));
+  EXPECT_EQ(export_bytes(), 1000);
+}
+
+TEST_F(DeliveryCopierTest, EmptyDiskGetsTheCheckpointAndDoesNotReplaceItsCopy) {
+  start_sites();
+  add_copied_credit(0, 7);
+  stop_site(1);
+  stop_site(0);
+  fs::remove_all(root / "0");
+  start_site(0);
+  add_credit(0, 1);
+  ASSERT_TRUE(wait_until([&] { return sites[0]->copier.has_restore_failed(); }));
+  EXPECT_FALSE(sites[0]->copier.has_restored_state());
+  start_site(1);
+  ASSERT_TRUE(wait_until([&] { return sites[0]->copier.has_restored_state(); }));
+  EXPECT_EQ(restored_count, 7);
+  EXPECT_EQ(export_bytes(), 8);
+}
+
+TEST_F(DeliveryCopierTest, RemovedSiteKeepsItsCreditAlsoIfTheNextSiteLosesItsDisk) {
+  start_sites();
+  add_credit(0, 7);
+  sites[0]->store.close_files();
+  ASSERT_TRUE(wait_until([&] { return sites[0]->store.is_copied(); }));
+  stop_site(0);
+  EXPECT_EQ(export_bytes(), 7);
+  remove_first_site();
+  stop_site(1);
+  fs::remove_all(root / "1");
+  start_site(1);
+  EXPECT_EQ(export_bytes(), 7);
+  EXPECT_THAT(gaps, testing::IsEmpty());
+  EXPECT_EQ(export_bytes({0}), 0);
+}
+
+TEST_F(DeliveryCopierTest, ExportNamesASiteThatHasDiedDuringDeliveries) {
+  start_sites();
+  add_copied_credit(0, 7);
+  remove_first_site();
+  EXPECT_EQ(export_bytes(), 7);
+  EXPECT_THAT(gaps, testing::ElementsAre(testing::HasSubstr("site 0 has stopped")));
+}
+
+// Fog nodes repeat the receipts of the 2 bytes without a copy at the site's new machine.
+TEST_F(DeliveryCopierTest, FormerMachineOfASiteAddsNothing) {
+  start_site(0);
+  start_site(1);
+  add_copied_credit(0, 7);
+  stop_site(1);
+  add_credit(0, 2);
+  stop_site(0);
+  fs::rename(root / "0", root / "2");
+  start_sites();
+  ASSERT_TRUE(wait_until([&] { return !list_day_files(root / "0").empty(); }));
+  add_credit(0, 2);
+  EXPECT_EQ(export_bytes(), 9);
+}
+
+TEST_F(DeliveryCopierTest, ExportNamesAFileOfAFormerMachineThatWasNeverCopied) {
+  start_site(0);
+  add_credit(0, 2);
+  stop_site(0);
+  fs::rename(root / "0", root / "2");
+  start_sites();
+  std::ignore = export_bytes();
+  EXPECT_THAT(gaps, testing::ElementsAre(testing::HasSubstr("may count twice")));
+}
+
+TEST_F(DeliveryCopierTest, CopyOutlivesARestartWithAFullDisk) {
+  std::filesystem::create_directories(root / "0/checkpoint");  // Each write of it fails.
+  start_sites();
+  add_copied_credit(0, 7);
+  ASSERT_TRUE(sites[0]->store.has_write_failed());
+  stop_site(0);
+  fs::remove(root / "0/checkpoint");
+  start_site(0);
+  EXPECT_EQ(export_bytes(), 7);
+}
+
+TEST_F(DeliveryCopierTest, StolenNextSiteChangesNoFileOfAnIntactDisk) {
+  start_sites();
+  add_copied_credit(0, 7);
+  const fs::path name = list_day_files(root / "0").at(0).path().filename();
+  ASSERT_TRUE(wait_until([&] {
+    return posix::read_text_file(root / "0/identity", 1000).find("false") != std::string::npos;
+  }));
+  for (std::uint32_t id = 0; id < site_count; ++id) stop_site(id);
+  write_file("1/copies/0" / name, R"([[1,"",1000]])");
+  write_file(copy_path, make_content(1));
+  write_file("1/copies/0/checkpoint", R"({"state":{"count":99},"files":{}})");
+  start_sites();
+  // The next site adopts a copy once the owner has completed its restore without it.
+  ASSERT_TRUE(wait_until([&] { return list_day_files(root / "2/copies/1").size() == 2; }));
+  EXPECT_NE(restored_count, 99);
+  EXPECT_EQ(untrusted_count, 99);
+  EXPECT_EQ(export_bytes({1}), 7);
+  stop_site(1);
+  EXPECT_EQ(export_bytes({1}), 7);
 }
 
 TEST_F(DeliveryCopierTest, NextSiteCanNeitherLowerARowNorMakeFilesExpire) {
@@ -142,7 +286,7 @@ TEST_F(DeliveryCopierTest, NextSiteCanNeitherLowerARowNorMakeFilesExpire) {
   write_file("1/copies/0/2020-01-01.0.json", make_content(1));  // The oldest is restored last.
   start_sites();
   ASSERT_TRUE(wait_for_content("0/2020-01-01.0.json", make_content(1)));
-  EXPECT_EQ(posix::read_text_file(root / own_path, max_day_file_size), make_content(1));
+  EXPECT_TRUE(has_content(own_path, make_content(1)));
   EXPECT_FALSE(fs::exists(root / "0" / future_name));
 }
 
@@ -155,7 +299,7 @@ TEST_F(DeliveryCopierTest, DoesNotRestoreAnExpiredDay) {
   write_file("1/copies/0/1970-01-02.1.json", make_content(1));
   start_sites();
   ASSERT_TRUE(wait_for_content("0/1970-01-02.1.json", make_content(1)));
-  EXPECT_NO_THROW(copiers[0]->check_restored("1970-01-01"));
+  ASSERT_TRUE(wait_until([&] { return sites[0]->copier.has_restored_state(); }));
   EXPECT_FALSE(fs::exists(root / "0/1970-01-01.0.json"));
 }
 
@@ -164,20 +308,20 @@ TEST_F(DeliveryCopierTest, SendsOnlyDayFilesAndOnlyToTheirOwnerOrItsNextSite) {
   write_file("0/checkpoint", "{}");
   write_file(fs::path{"0/copies/2"} / file_name, make_content(1));
   start_site(0);
-  copiers[0]->handle_message(FileRequest{1, 2, 0, file_name});
-  copiers[0]->handle_message(FileRequest{2, 1, 2, file_name});
-  copiers[0]->handle_message(FileRequest{3, 1, 0, "checkpoint"});
-  copiers[0]->handle_message(FileRequest{4, 1, 0, std::string{"copies/2/"} + file_name});
-  copiers[0]->handle_message(FileRequest{5, 1, 0, file_name, UINT32_MAX});
+  sites[0]->copier.handle_message(FileRequest{1, 2, 0, file_name});
+  sites[0]->copier.handle_message(FileRequest{2, 1, 2, file_name});
+  sites[0]->copier.handle_message(FileRequest{3, 1, 0, "checkpoint"});
+  sites[0]->copier.handle_message(FileRequest{4, 1, 0, std::string{"copies/2/"} + file_name});
+  sites[0]->copier.handle_message(FileRequest{5, 1, 0, file_name, UINT32_MAX});
   EXPECT_TRUE(wait_until([&] { return answered_nonce_mask >= 1U << 5; }));
   EXPECT_EQ(answered_nonce_mask, 1U << 5);
 }
 
 TEST_F(DeliveryCopierTest, ReportsAFailureUntilThePreviousSiteAnswers) {
   start_site(1);
-  EXPECT_TRUE(wait_until([&] { return copiers[1]->has_copy_failed(); }));
+  EXPECT_TRUE(wait_until([&] { return sites[1]->copier.has_copy_failed(); }));
   start_site(0);
-  EXPECT_TRUE(wait_until([&] { return !copiers[1]->has_copy_failed(); }));
+  EXPECT_TRUE(wait_until([&] { return !sites[1]->copier.has_copy_failed(); }));
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ constexpr std::uint64_t gigabyte = 1'000'000'000;
 constexpr Duration january_end = std::chrono::seconds{1'801'439'999};  // 2027-01-31 23:59:59.
 
 struct FakeFogNode final : fog::FogNode {
+  [[nodiscard]] const fog::ReceiptCollector& get_receipts() const override { return receipts; }
+  fog::ReceiptCollector receipts{{}, {}};
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/, ByteView /*data*/) override {}
   void handle_timeout(TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_next_timeout() const override { return infinite_future; }

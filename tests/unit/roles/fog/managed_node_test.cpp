@@ -112,6 +112,15 @@ TEST_F(ManagedNodeTest, WakesWithin35SecondsIfTwoSchedulersStayDownAfterAnOutage
   }
 }
 
+TEST_F(ManagedNodeTest, NewIdentityKeepsTheUnconfirmedReceipts) {
+  FogConfig config = make_config();
+  config.initial_receipts = {{0, {.serial = 1, .byte_count = 1000}}};
+  ManagedNode enrolled_node{config, "1.2.3", uplink, now};
+  enrolled_node.set_identity(config.cluster, config.token);
+  enrolled_node.handle_timeout(now + 1s);
+  EXPECT_EQ(enrolled_node.get_receipts().count_unconfirmed_receipts(), 1);
+}
+
 TEST_F(ManagedNodeTest, RevokedNodeSaysSoAndKeepsItsPauseWhenRestored) {
   node.set_paused(true);
   revoked_ids = {node_id};
@@ -134,6 +143,16 @@ TEST_F(ManagedNodeTest, OutdatedNodeWakesBrieflyAndEverMoreRarely) {
   run_for(24h);
   EXPECT_TRUE(node.needs_identity());
   EXPECT_LT(run_for(24h) * 31, 50'000'000);
+}
+
+TEST_F(ManagedNodeTest, NewTokenEndsTheBackoffOfAnUnavailableSiteList) {
+  enter_idle_state();
+  site_list_version = 1;
+  run_for(2h);
+  other_packet_count = 0;
+  valid_tokens.insert(valid_tokens.begin(), issue_fog_token({1}, node_id));
+  run_for(30s);
+  EXPECT_GT(other_packet_count, 0);
 }
 
 TEST_F(ManagedNodeTest, NodeWithARefusedTokenNeedsAnIdentityUntilItGetsOne) {

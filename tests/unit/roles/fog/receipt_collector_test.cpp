@@ -14,7 +14,7 @@ class ReceiptDeferralTest : public testing::Test {
  protected:
   void SetUp() override {
     collector.run_tick(start_time, site_id, max_message_size);
-    collector.handle_status(site_id, {.end_serial = 1});
+    collector.handle_status(start_time, site_id, {.end_serial = 1});
     const std::optional<ReceiptOffer> offer =
         collector.handle_update(start_time, subscription_id, {});
     ASSERT_TRUE(offer);
@@ -74,6 +74,36 @@ TEST_F(ReceiptDeferralTest, EndOfTheBacklogEndsTheDeferral) {
   EXPECT_EQ(count_reported_receipts(1s), 0);
   collector.set_backlog(false);
   EXPECT_EQ(count_reported_receipts(1s), 1);
+}
+
+TEST_F(ReceiptDeferralTest, ReceiptIsRepeatedSoonAfterAnOutageOfUpToTenMinutes) {
+  for (Duration outage_duration = 1min; outage_duration <= 10min; outage_duration += 15s) {
+    TimePoint now = start_time;
+    std::optional<ReceiptReport> report;
+    ReceiptCollector node{
+        settings, [&](TimePoint, std::uint32_t, const ReceiptReport& sent) { report = sent; }};
+    node.restore_receipts(now, {{site_id, {.serial = 1, .byte_count = 1}}});
+    for (; now < start_time + outage_duration; now += 333ms)
+      node.run_tick(now, {}, max_message_size);
+    for (; now < start_time + outage_duration + 10s; now += 333ms) {
+      report.reset();
+      node.run_tick(now, {}, max_message_size);
+      if (report && !report->receipts.empty()) break;
+      if (report) node.handle_status(now, site_id, {.end_serial = 2});
+    }
+    EXPECT_TRUE(report && !report->receipts.empty()) << to_seconds(outage_duration);
+  }
+}
+
+TEST_F(ReceiptDeferralTest, SuccessorSubmitsAnOpenReceiptAfterItsPlayerCould) {
+  ReceiptCollector successor{settings, [&](TimePoint, std::uint32_t, const ReceiptReport& report) {
+                               reported_count += report.receipts.size();
+                             }};
+  successor.restore_receipts(start_time, collector.list_receipts(start_time));
+  successor.run_tick(start_time + period - 1s, {}, max_message_size);
+  EXPECT_EQ(reported_count, 0);
+  successor.run_tick(start_time + period, {}, max_message_size);
+  EXPECT_EQ(reported_count, 1);
 }
 
 TEST_F(ReceiptDeferralTest, FlushSendsDeferredReceipts) {

@@ -165,7 +165,7 @@ class LargestNode final : public Node {
   void handle_datagram(TimePoint now, const Address& /*source*/, ByteView datagram) override {
     const Reception reception = schedulers_->front().receive_datagram(now, datagram);
     if (const auto* status = reception.find_message<ReceiptStatus>())
-      collector.handle_status(0, *status);
+      collector.handle_status(now, 0, *status);
   }
   void handle_timeout(TimePoint now) override {
     if (now < tick_time_) return;

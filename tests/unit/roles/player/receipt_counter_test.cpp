@@ -22,6 +22,7 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
   void restart_scheduler() {
     ledger.emplace(scheduler::LedgerConfig{.receipt_period = 15s}, keys, now);
     ledger->restore_serials(stored_serials);
+    if (loses_disks) ledger->require_copies(++process_id);
   }
   void sync_scheduler() {
     for (const auto& delivery : ledger->take_deliveries())
@@ -49,7 +50,7 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
       ledger->record_node(now, node_id, {});
       const ReceiptStatus status =
           ledger->handle_report(now, now.time_since_epoch(), node_id, report, 1200);
-      transmit_message([=, this] { collector.handle_status(site_id, status); });
+      transmit_message([=, this] { collector.handle_status(now, site_id, status); });
     });
   }
   void run_step() {
@@ -58,7 +59,16 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
     while (!messages.empty() && messages.begin()->first <= now)
       messages.extract(messages.begin()).mapped()();
     if (now.time_since_epoch() % 4s == 0s) sync_scheduler();
-    if (has_faults && random.generate_fraction() < 0.02) restart_scheduler();
+    if (loses_disks && now.time_since_epoch() % 10s == 0s) {
+      ledger->confirm_copy(copied_serials = stored_serials);
+      copied_counts = stored_counts;
+    }
+    if (!has_faults || random.generate_fraction() >= 0.02) return;
+    if (loses_disks) {
+      stored_serials = copied_serials;
+      stored_counts = copied_counts;
+    }
+    restart_scheduler();
   }
   void deliver_stripes(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; run_step()) {
@@ -68,10 +78,24 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
       send_update(false);
     }
   }
+  void expect_exact_credit() {
+    signer.key = ledger->issue_key(now.time_since_epoch(), 5);
+    for (signer.match_tag = 1; signer.match_tag <= 3; ++signer.match_tag) deliver_stripes(2min);
+    has_faults = false;
+    deliver_stripes(5s);
+    send_update(true);
+    for (const TimePoint end_time = now + 3min; now < end_time;) run_step();
+    EXPECT_EQ(stored_counts, delivered_counts);
+    EXPECT_EQ(collector.count_unconfirmed_receipts(), 0);
+  }
 
   TimePoint now{1h};
   Random random{expand_test_seed(GetParam())};
   bool has_faults = true;
+  bool loses_disks = false;  // With each crash. The copy at the next site remains.
+  std::uint32_t process_id = 0;
+  scheduler::UsedSerials copied_serials;
+  std::map<std::uint32_t, std::uint64_t> copied_counts;
   std::multimap<TimePoint, std::function<void()>> messages;
   KeyRing keys = *make_key_ring({1});
   std::optional<scheduler::DeliveryLedger> ledger;
@@ -85,15 +109,12 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
   int received_counter = 0;
 };
 
-TEST_P(ReceiptPathTest, CreditEqualsTheDeliveredBytesOfEachMatch) {
-  signer.key = ledger->issue_key(now.time_since_epoch(), 5);
-  for (signer.match_tag = 1; signer.match_tag <= 3; ++signer.match_tag) deliver_stripes(2min);
-  has_faults = false;
-  deliver_stripes(5s);
-  send_update(true);
-  for (const TimePoint end_time = now + 3min; now < end_time;) run_step();
-  EXPECT_EQ(stored_counts, delivered_counts);
-  EXPECT_EQ(collector.count_unconfirmed_receipts(), 0);
+TEST_P(ReceiptPathTest, CreditEqualsTheDeliveredBytesOfEachMatch) { expect_exact_credit(); }
+
+TEST_P(ReceiptPathTest, LostDisksNeitherLoseNorDoubleCredit) {
+  loses_disks = true;
+  restart_scheduler();
+  expect_exact_credit();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReceiptPathTest, testing::Range<std::uint64_t>(0, 40));

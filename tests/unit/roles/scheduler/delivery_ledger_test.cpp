@@ -94,6 +94,15 @@ TEST_F(DeliveryLedgerTest, ConfirmsOnlySyncedSerials) {
   EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000);
 }
 
+TEST_F(DeliveryLedgerTest, DefersOnlyTheSerialsThatAnEarlierProcessMayHaveCredited) {
+  const std::uint64_t serial = send_report({}).end_serial;
+  ledger->defer_serials_before(time);
+  EXPECT_EQ(submit_receipt(sign_receipt(serial - 1)), 0);
+  EXPECT_EQ(submit_receipt(sign_receipt(serial)), 1000);
+  ledger->defer_serials_before(0us);
+  EXPECT_EQ(submit_receipt(sign_receipt(serial - 1)), 1000);
+}
+
 TEST_F(DeliveryLedgerTest, ConfirmsARepeatedReceiptAmongManyRanges) {
   for (std::uint64_t serial = 0; serial < 1000; serial += 2) send_report({{sign_receipt(serial)}});
   const ReceiptStatus status = send_report({{sign_receipt(100)}});
@@ -137,6 +146,23 @@ TEST_F(DeliveryLedgerTest, RotationEndsTheKeysOfARetiredGeneration) {
   EXPECT_EQ(submit_receipt(sign_receipt(3)), 1000);
 }
 
+TEST_F(DeliveryLedgerTest, RotationDuringAPartitionOfTenMinutesInvalidatesNoReceipt) {
+  rotate_keys();
+  run_for(11min);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, EachNodeSubmitsReceiptsWithARetiredKeyForTwoMinutes) {
+  std::uint64_t serial = 0;
+  for (int rotation_count = 0; rotation_count < 2; ++rotation_count) {
+    run_for(1s);
+    key = ledger->issue_key(time, account_id);
+    rotate_keys();
+    for (int elapsed_s = 0; elapsed_s < 180; ++elapsed_s, run_for(1s))
+      ASSERT_EQ(submit_receipt(sign_receipt(++serial)), elapsed_s < 120 ? 1000 : 0) << elapsed_s;
+  }
+}
+
 TEST_F(DeliveryLedgerTest, RestartKeepsTheKeysOfAJustRetiredGeneration) {
   rotate_keys();
   run_for(1s);
@@ -148,7 +174,7 @@ TEST_F(DeliveryLedgerTest, RestartKeepsTheKeysOfAJustRetiredGeneration) {
 TEST_F(DeliveryLedgerTest, AcceptsTheKeysOfGenerationsThatWereRetiredDuringAnOutage) {
   rotate_keys();
   rotate_keys();
-  time += max_receipt_age - ReceiptKeys::retirement_delay;
+  time += 8min;
   restart_ledger();
   run_for(ReceiptKeys::retirement_delay);
   EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);

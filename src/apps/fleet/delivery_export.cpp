@@ -1,0 +1,149 @@
+#include "apps/fleet/delivery_export.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "base/map_lookup.h"
+#include "base/printable_text.h"
+
+namespace fogrelay::fleet {
+namespace {
+
+constexpr std::size_t max_paths_size = 32 << 10;  // Of one query.
+
+std::string get_file_match(const std::string& name) {
+  const std::string key = std::filesystem::path{name}.stem().stem();
+  return key.substr(std::min(key.size(), day_text_size + 1));
+}
+
+}  // namespace
+
+nlohmann::json answer_delivery_query(DeliveryStore& store, CopyStore& copies,
+                                     const std::map<std::string, std::string>& query,
+                                     bool is_by_match) {
+  const std::string* period = find_value(query, "period");
+  const std::string* match = find_value(query, "match");
+  validate_period(period != nullptr ? *period : "");
+  std::optional<std::set<std::string>> paths;
+  if (const std::string* lines = find_value(query, "paths")) {
+    paths.emplace();
+    std::istringstream stream{*lines};
+    for (std::string path; std::getline(stream, path);) paths->insert(path);
+  }
+  nlohmann::json entries = nlohmann::json::array();
+  DeliveryTotals totals;
+  const auto add_file = [&](std::optional<std::uint32_t> owner_id, const std::string& name,
+                            DayFile* file) {
+    const std::string file_match = get_file_match(name);
+    if (match != nullptr && *match != file_match) return;
+    const std::string path = owner_id ? fmt::format("copies/{}/{}", *owner_id, name) : name;
+    nlohmann::json& entry = entries.emplace_back(nlohmann::json{{"path", path}});
+    if (file == nullptr) return;
+    if (owner_id) file->add_site(*owner_id);
+    entry["sites"] = file->site_ids;
+    entry["version"] = get_version(*file);
+    if (paths ? paths->erase(path) == 0 : owner_id.has_value()) return;
+    for (const auto& [sender, byte_count] : file->totals)
+      totals[is_by_match ? DeliveryTotals::key_type{0, file_match} : sender] += byte_count;
+  };
+  // An adoption moves a file from the copies to the store, so this order misses none.
+  for (const std::uint32_t site_id : copies.list_sites())
+    copies.read_files(site_id, query.at("period"), std::bind_front(add_file, site_id));
+  store.read_files(query.at("period"), std::bind_front(add_file, std::nullopt));
+  if (paths && !paths->empty()) {
+    throw std::runtime_error(
+        fmt::format("deliveries/{} has just been moved or damaged; repeat the export",
+                    make_printable(*paths->begin())));
+  }
+  return {{"files", std::move(entries)}, {"totals", format_totals(totals)}};
+}
+
+void DeliveryExport::add_answer(std::uint32_t site_id, const nlohmann::json& answer) {
+  if (!answer.is_object()) throw std::runtime_error("it runs release 0.4.0 or earlier; upgrade it");
+  if (excluded_site_ids_.contains(site_id)) return;
+  Server server;
+  add_totals(server.totals, answer.at("totals"));
+  std::vector<std::pair<std::string, Candidate>> candidates;
+  std::map<std::string, std::pair<std::uint32_t, std::string>> damaged_files;
+  for (const nlohmann::json& entry : answer.at("files")) {
+    const std::string path = entry.at("path");
+    const std::string name = std::filesystem::path{path}.filename();
+    if (!entry.contains("version")) {
+      damaged_files[name] = {site_id, path};
+      continue;
+    }
+    if (path == name) server.own_paths.insert(path);
+    const std::vector<std::uint32_t> site_ids = entry.at("sites");
+    if (std::ranges::any_of(site_ids,
+                            [&](std::uint32_t id) { return excluded_site_ids_.contains(id); }))
+      continue;
+    const std::uint32_t writer_id = site_ids.empty() ? site_id : site_ids.front();
+    candidates.emplace_back(name,
+                            Candidate{site_id, writer_id, path, entry["version"].get<FileVersion>(),
+                                      path == name && writer_id == site_id});
+  }
+  servers_[site_id] = std::move(server);
+  damaged_files_.merge(damaged_files);
+  // Among equal versions, own files need no second query.
+  const auto get_rank = [](const std::string& name, const Candidate& candidate) {
+    return std::pair{candidate.is_original, candidate.path == name};
+  };
+  for (const auto& [name, candidate] : candidates) {
+    Candidate& selected = selection_.try_emplace(name, candidate).first->second;
+    if (candidate.version.is_newer_than(selected.version) ||
+        (!selected.version.is_newer_than(candidate.version) &&
+         get_rank(name, candidate) > get_rank(name, selected))) {
+      selected = candidate;
+    }
+  }
+}
+
+DeliveryTotals DeliveryExport::sum_files(const PathReader& read_paths) const {
+  std::map<std::uint32_t, std::set<std::string>> site_paths;
+  for (const auto& [name, selected] : selection_)
+    site_paths[selected.holder_site_id].insert(selected.path);
+  DeliveryTotals totals;
+  for (const auto& [site_id, paths] : site_paths) {
+    if (const Server& server = servers_.at(site_id); paths == server.own_paths) {
+      for (const auto& [sender, byte_count] : server.totals) totals[sender] += byte_count;
+      continue;
+    }
+    for (auto path = paths.begin(); path != paths.end();) {
+      std::string lines;
+      for (; path != paths.end() && lines.size() < max_paths_size; ++path) lines += *path + '\n';
+      if (const std::optional<nlohmann::json> answer = read_paths(site_id, lines))
+        add_totals(totals, answer->at("totals"));
+    }
+  }
+  return totals;
+}
+
+std::vector<std::string> DeliveryExport::list_gaps(bool has_receipts) const {
+  std::vector<std::string> gaps;
+  for (const auto& [name, location] : damaged_files_) {
+    const Candidate* selected = find_value(selection_, name);
+    if (selected != nullptr &&
+        (selected->is_original || selected->version.state != FileState::open))
+      continue;
+    gaps.push_back(fmt::format("deliveries/{} at site {} is damaged, and has no complete copy",
+                               make_printable(location.second), location.first));
+  }
+  for (const auto& [name, selected] : selection_) {
+    if (selected.version.state != FileState::open || selected.is_original) continue;
+    if (!servers_.contains(selected.writer_site_id)) {
+      gaps.push_back(
+          fmt::format("site {} has stopped during deliveries, so {} lacks its last seconds",
+                      selected.writer_site_id, make_printable(name)));
+    } else if (has_receipts &&
+               !selected.path.starts_with(fmt::format("copies/{}/", selected.writer_site_id))) {
+      gaps.push_back(fmt::format(
+          "site {} has continued without deliveries/{} at site {}, so its last receipts may count "
+          "twice",
+          selected.writer_site_id, make_printable(selected.path), selected.holder_site_id));
+    }
+  }
+  return gaps;
+}
+
+}  // namespace fogrelay::fleet
