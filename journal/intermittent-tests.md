@@ -84,3 +84,5 @@ Its assertions are the same.
 Three tests failed in the first run on a new machine. One had [lost its port](bugs/chosen-port-is-taken-before-bind.md). The other two
 were **the product's:** [a disk stall of just over 1 s lost video](bugs/disk-stall-loses-video-silently.md), and the tests could not excuse
 that loss, because the origin did not log it.
+After both fixes, one run of the real-time tests with six workers, at a load of 50 to 90, had 641 passes, 6 known bugs and no failure.
+It omitted `test_installation.py`.

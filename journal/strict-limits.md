@@ -28,8 +28,8 @@ No miss lacked evidence. These limits were the closest:
 | Limit | Measured | Delay of the host, s |
 |---|---|---|
 | 2,500 ms from camera to screen in a step down | 1,756 to 2,453 ms in 9 runs | 0.19 to 1.59 |
-| A median of 500 ms for a change of match | Missed in 4 of 7 runs on three cores, and met in the one on all cores | 0.53 to 1.10 in the misses, and 0.43 on all cores |
-| 25 ms for the household's packets | 8 to 22 ms | 0.12 to 0.34 |
+| A median of 500 ms for a change of match | Missed in 4 of 6 runs on three cores, and met in the one on all cores | 0.53 to 1.10 in the misses, and 0.43 on all cores |
+| 25 ms for the household's packets | 2 to 22 ms | 0.08 to 0.34 |
 | A silence of 1.5 s while all servers die | 1.01 to 1.10 s | 0.16 to 0.33 |
 
 So few runs cannot show that an undisturbed host never misses a limit.
