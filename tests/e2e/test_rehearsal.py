@@ -147,11 +147,13 @@ def test_records_of_two_hosts_merge(start_cluster, tmp_path):
     cluster = start_cluster("--site-count", 2, "--fog-count", 0)
     arguments = ["--host-count", 2, "--start-time", int(time.time()) + 4, "--host-index"]
     hosts = [Rehearsal(cluster, 11, 9, *arguments, index, output="--record") for index in (0, 1)]
-    assert [host.process.wait(60) for host in hosts] == [0, 0]
+    exit_codes = [host.process.wait(60) for host in hosts]
     path = tmp_path / "merged.json"
     result = run_fogrelay("rehearse", "--report", path, "--merge", hosts[0].path, check=False)
     assert "--host-index 1 is missing" in result.stderr
-    run_fogrelay("rehearse", "--report", path, "--merge", hosts[1].path, hosts[0].path, check=False)
+    paths = [hosts[1].path, hosts[0].path]
+    result = run_fogrelay("rehearse", "--report", path, "--merge", *paths, check=False)
+    assert max(exit_codes) == result.returncode
     check_flawless_report(json.loads(path.read_text()), 11)
 
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "apps/admin/cluster_summary.h"
+#include "apps/admin/server_faults.h"
 #include "apps/cli/operator_options.h"
 #include "drivers/posix/clock.h"
 
@@ -49,10 +50,12 @@ bool is_reserved(const admin::ServerReply& reply) {
 std::optional<std::string> find_missing_replacement(
     const std::vector<admin::ServerReply>& replies,
     const std::vector<admin::AdminEndpoint>& targets) {
+  const std::set<std::uint32_t> unannounced_ids = admin::find_unannounced_sites(replies);
   for (const admin::AdminEndpoint& target : targets) {
     const auto is_replacement = [&](const admin::ServerReply& reply) {
       return reply.endpoint.name.role == target.name.role &&
              reply.endpoint.name.id != target.name.id &&
+             !unannounced_ids.contains(reply.endpoint.name.id) &&
              admin::get_health(reply) == admin::Health::ready && !is_reserved(reply);
     };
     const auto is_unready_target = [&](const admin::ServerReply& reply) {
@@ -62,8 +65,10 @@ std::optional<std::string> find_missing_replacement(
     };
     if (std::ranges::none_of(replies, is_replacement) &&
         std::ranges::none_of(replies, is_unready_target)) {
-      return fmt::format("cannot drain {}: no other {} is ready to take its load",
-                         format_server_name(target.name), get_role_name(target.name.role));
+      return fmt::format(
+          "cannot drain {}: no other {} is ready to take its load{}",
+          format_server_name(target.name), get_role_name(target.name.role),
+          unannounced_ids.empty() ? "" : "; a new site counts after `fogrelay control set-sites`");
     }
   }
   return std::nullopt;

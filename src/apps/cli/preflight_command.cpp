@@ -21,7 +21,9 @@ admin::KickoffCheck check_credential(const admin::OperatorConfig& config,
                                      const std::vector<admin::ServerReply>& replies) {
   std::vector<admin::AdminEndpoint> endpoints;
   for (const admin::ServerReply& reply : replies) {
-    if (reply.status) endpoints.push_back(reply.endpoint);
+    // A packager takes no request of an operator.
+    if (reply.status && reply.endpoint.name.role != Role::packager)
+      endpoints.push_back(reply.endpoint);
   }
   if (endpoints.empty()) return {CheckResult::failed, "No server can check the credential."};
   try {

@@ -173,10 +173,10 @@ int run_rehearse(const RehearseOptions& options) {
                            to_string_view(rehearsal::serialize_host_record(records.front())),
                            posix::FileAccess::everyone);
   }
-  if (options.report_path.empty())
-    return records.front().end_time == records.front().plan.duration ? 0 : 1;
-  const checker::Report report = rehearsal::create_report(records);
-  checker::write_report(report, options.report_path);
+  const checker::Report report = options.report_path.empty()
+                                     ? rehearsal::create_host_report(records.front())
+                                     : rehearsal::create_report(records);
+  if (!options.report_path.empty()) checker::write_report(report, options.report_path);
   fmt::print("{}", report.summary);
   return report.is_passed ? 0 : 1;
 }

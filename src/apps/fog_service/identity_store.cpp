@@ -46,9 +46,15 @@ BoxIdentity IdentityStore::read_identity() {
       return {token, base_.cluster};
     }
     cluster.settings = base_.cluster->settings;
+    for (const config_file::ConfigTable& keys : table.get_tables("rotated_keys")) {
+      cluster.origin_public_key = config::read_key(keys, "origin_public_key");
+      cluster.server_public_key = config::read_key(keys, "server_public_key");
+    }
     for (const config_file::ConfigTable& key : table.get_tables("earlier_keys"))
       cluster.earlier_origin_keys.push_back(config::read_key(key, "origin_public_key"));
-    if (!table.has_key("base_token")) store_update(cluster, token);  // It is from 0.2.0 or earlier.
+    // 0.2.0 and earlier lack base_token, and 0.4.0 lacks rotated_keys.
+    if (!table.has_key("base_token") || (token == base_.token && !table.has_key("rotated_keys")))
+      store_update(cluster, token);
     return {token, std::make_shared<ClusterInfo>(std::move(cluster))};
   } catch (const std::runtime_error& error) {
     spdlog::warn("ignoring the stored update: {}", error.what());
@@ -57,8 +63,17 @@ BoxIdentity IdentityStore::read_identity() {
 }
 
 void IdentityStore::store_update(const ClusterInfo& cluster, const std::string& token) {
+  // After a rollback, the servers have their backup's keys, and the node's earlier program reads
+  // only the top-level ones. So those stay the keys that belong to the token.
+  const bool is_base_token = token == base_.token;
+  ClusterInfo token_cluster = cluster;
+  if (is_base_token) {
+    token_cluster.origin_public_key = base_.cluster->origin_public_key;
+    token_cluster.server_public_key = base_.cluster->server_public_key;
+  }
   text_ = fmt::format("base = \"{}\"\nbase_token = \"{}\"\n{}", hash_base(), hash_base_token(),
-                      format_identity(cluster, token));
+                      format_identity(token_cluster, token));
+  if (is_base_token) text_ += "\n[[rotated_keys]]\n" + config::format_public_keys(cluster);
   for (const Key256& key : cluster.earlier_origin_keys)
     text_ += fmt::format("\n[[earlier_keys]]\norigin_public_key = \"{}\"\n", format_key(key));
   needs_write_ = true;

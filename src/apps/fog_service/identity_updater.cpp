@@ -61,8 +61,10 @@ bool IdentityUpdater::should_replace_identity(FetchResult result,
     return node.needs_identity() ||
            cluster->site_list_version >= node.get_cluster().site_list_version;
   }
-  // The servers that renewed the node's token may have been restored from an earlier backup.
-  return result == FetchResult::unchanged && node.needs_identity() && token != node.get_token();
+  // The servers that sent the node's token and keys may have been restored from an earlier backup.
+  return result == FetchResult::unchanged && node.needs_identity() &&
+         (token != node.get_token() ||
+          cluster->server_public_key != node.get_cluster().server_public_key);
 }
 
 IdentityUpdater::FetchResult IdentityUpdater::try_fetch_identity() {

@@ -114,6 +114,9 @@ class DeploymentWriter {
     // Except after a restore, a former machine without a directory was deleted on purpose.
     if (!had_cluster_file) add_listed_machines("former_machines.txt");
     clear_machines();
+    // A role can need a file that the operator adds there, such as a prefix table.
+    for (const DeployedSite& site : deployment_.sites)
+      fs::create_directories(get_machine_directory(site.machine) / "keys");
     for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
     for (const DeployedSite& site : deployment_.sites) add_site(site);
     for (std::uint32_t index = 0; index < deployment_.packagers.size(); ++index)

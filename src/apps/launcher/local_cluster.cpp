@@ -92,8 +92,10 @@ void print_summary(const LocalClusterOptions& options, const ClusterLayout& layo
   // In a checkout, the program is not on the PATH.
   fmt::print("  Status:       {} status --config {}\n", program_invocation_name,
              (options.state_directory / "operator.toml").string());
-  fmt::print("  More players: {} play --config {} --output FILE\n", program_invocation_name,
-             (options.state_directory / "player.toml").string());
+  fmt::print(
+      "  More players: {} play --config {} {}\n", program_invocation_name,
+      (options.state_directory / "player.toml").string(),
+      cmaf_ingest::is_cmaf_source(options.inputs.front()) ? "--listen HOST:PORT" : "--output FILE");
   fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());
   for (const std::string& input : options.inputs) {
     if (cmaf_ingest::is_cmaf_source(input)) continue;

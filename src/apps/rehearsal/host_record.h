@@ -79,6 +79,7 @@ struct ServerRecord {
   std::vector<EdgeTraffic> edges;
   std::vector<checker::FaultLabel> incidents;
   PlaybackTotals totals;  // Of rehearsal accounts.
+  bool had_critical_problem = false;
 };
 
 struct HostRecord {
@@ -96,6 +97,7 @@ struct HostRecord {
   std::uint64_t played_bytes = 0;
   std::uint32_t ready_fog_node_count = 0;
   std::optional<ServerRecord> servers;  // Only the host with index 0 has it.
+  bool is_cmaf = false;
 };
 
 [[nodiscard]] Bytes serialize_host_record(const HostRecord& record);

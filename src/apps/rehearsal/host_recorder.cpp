@@ -34,6 +34,7 @@ void HostRecorder::add_payload(Duration time, std::uint32_t viewer_index,
         FirstPayload{{chunk.payload.begin(), chunk.payload.end()}, digest});
   }
   lock.lock();
+  record_.is_cmaf = chunk.format == TrackFormat::cmaf;
   first_payloads.try_emplace(chunk.sequence, std::move(first));
   if (first_payloads.size() > max_first_payload_count) first_payloads.erase(first_payloads.begin());
   const PayloadVariant variant{chunk.track_id, chunk.sequence, digest, 0, time, viewer_index};

@@ -172,6 +172,57 @@ Json format_totals(const PlaybackTotals& totals) {
           {"skipped_chunks", totals.skipped_count}};
 }
 
+// A stream that stops and resumes leaves no gap in the sequence numbers, so no player skips.
+std::optional<std::string> describe_stream_stop(const HostRecord& host) {
+  std::vector<bool> is_due(host.seconds.size());
+  for (const ViewerSession& session : host.sessions) {
+    if (!session.first_play_time) continue;
+    const std::int64_t end_index =
+        std::min((session.end_time - checker::max_timely_delay) / 1s, std::ssize(is_due));
+    for (std::int64_t index = std::max(*session.first_play_time, 0us) / 1s + 1; index < end_index;
+         ++index) {
+      is_due[index] = true;
+    }
+  }
+  const auto is_silent = [&](std::size_t index) {
+    return index < is_due.size() && is_due[index] && host.seconds[index].on_time_count == 0;
+  };
+  for (std::size_t start_index = 0; start_index < is_due.size(); ++start_index) {
+    std::int64_t duration_s = 0;
+    while (is_silent(start_index + duration_s)) ++duration_s;
+    if (duration_s * 1s >= checker::max_timely_delay)
+      return fmt::format("the viewers got no chunk for {} s, from {} s on", duration_s,
+                         start_index);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_failure_reason(const std::vector<HostRecord>& records,
+                                               const ServerRecord& servers,
+                                               std::size_t playing_count) {
+  std::size_t viewer_count = 0;
+  std::set<std::uint32_t> evicted_viewers;
+  for (const HostRecord& host : records) {
+    const RehearsalPlan& plan = host.plan;
+    viewer_count += (plan.viewer_count + plan.host_count - 1 - host.host_index) / plan.host_count;
+    for (const ViewerSession& session : host.sessions) {
+      if (session.end_cause == SessionEnd::denied) evicted_viewers.insert(session.viewer_index);
+    }
+  }
+  if (playing_count < viewer_count)
+    return fmt::format("{} of {} viewers never played", viewer_count - playing_count, viewer_count);
+  if (!evicted_viewers.empty()) {
+    return fmt::format("edges ended the sessions of {} of {} viewers", evicted_viewers.size(),
+                       viewer_count);
+  }
+  for (const HostRecord& host : records) {
+    // A CMAF stream can pause between two segments, whose duration only the servers know.
+    if (host.is_cmaf && !servers.had_critical_problem) continue;
+    if (auto reason = describe_stream_stop(host)) return reason;
+  }
+  return std::nullopt;
+}
+
 void add_rehearsal_figures(const std::vector<HostRecord>& records, const ServerRecord& servers,
                            Json& report) {
   PlaybackTotals totals;
@@ -196,11 +247,8 @@ void add_rehearsal_figures(const std::vector<HostRecord>& records, const ServerR
   report["harness"]["hosts"] = records.size();
   report["harness"]["fog_nodes"] = fog_node_count;
   report["counts"] = {{"players", format_totals(totals)}, {"edges", format_totals(servers.totals)}};
-  if (const std::uint32_t count = records.front().plan.viewer_count;
-      playing_viewers.size() < count) {
-    report["failure_reason"] =
-        fmt::format("{} of {} viewers never played", count - playing_viewers.size(), count);
-  }
+  if (const auto reason = find_failure_reason(records, servers, playing_viewers.size()))
+    report["failure_reason"] = *reason;
 }
 
 std::string render_rehearsal_lines(const Json& report) {
@@ -222,10 +270,7 @@ std::string render_rehearsal_lines(const Json& report) {
   return text;
 }
 
-}  // namespace
-
-checker::Report create_report(const std::vector<HostRecord>& records) {
-  const ServerRecord servers = check_hosts(records).servers.value_or(ServerRecord{});
+checker::Report merge_records(const std::vector<HostRecord>& records, const ServerRecord& servers) {
   const checker::RunDescription description = describe_rehearsal(records, servers);
   checker::Record record = checker::create_record(description);
   checker::SessionResults results;
@@ -257,6 +302,16 @@ checker::Report create_report(const std::vector<HostRecord>& records) {
           .json = json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n',
           .summary = summary,
           .html = checker::render_html(json, summary)};
+}
+
+}  // namespace
+
+checker::Report create_report(const std::vector<HostRecord>& records) {
+  return merge_records(records, check_hosts(records).servers.value_or(ServerRecord{}));
+}
+
+checker::Report create_host_report(const HostRecord& record) {
+  return merge_records({record}, record.servers.value_or(ServerRecord{}));
 }
 
 }  // namespace fogrelay::rehearsal

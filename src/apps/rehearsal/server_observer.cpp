@@ -35,6 +35,8 @@ void ServerObserver::add_replies(Duration time, const std::vector<admin::ServerR
   }
   std::ignore = cluster_history_.add_replies(TimePoint{time}, replies);
   std::vector<admin::Problem> problems = cluster_history_.get_problems();
+  had_critical_problem_ |=
+      std::ranges::count(problems, admin::ProblemSeverity::critical, &admin::Problem::severity) > 0;
   // The dashboard's problem names only the site.
   for (const admin::ServerReply& reply : replies) {
     if (!reply.status)
@@ -68,7 +70,7 @@ void ServerObserver::add_edge_status(Duration time, const admin::ServerStatus& s
 }
 
 ServerRecord ServerObserver::create_record(Duration end_time) const {
-  ServerRecord record{.totals = totals_};
+  ServerRecord record{.totals = totals_, .had_critical_problem = had_critical_problem_};
   for (const auto& [site_id, edge] : edges_) record.edges.push_back(edge.traffic);
   for (const dashboard::Incident& incident : match_history_.get_incidents()) {
     const Duration start = std::max(from_seconds(incident.start_time_s), 0us);

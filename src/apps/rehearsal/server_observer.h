@@ -25,6 +25,7 @@ class ServerObserver {
 
   std::map<std::uint32_t, EdgeState> edges_;  // By site.
   PlaybackTotals totals_;
+  bool had_critical_problem_ = false;
   dashboard::ClusterHistory cluster_history_;
   dashboard::MatchHistory match_history_;
 };

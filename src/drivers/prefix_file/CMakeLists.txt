@@ -1,1 +1,1 @@
-add_fogrelay_library(prefix_file fogrelay_policy fogrelay_posix csv maxminddb)
+add_fogrelay_library(prefix_file fogrelay_policy fogrelay_posix csv maxminddb unistring)

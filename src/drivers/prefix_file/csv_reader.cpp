@@ -52,9 +52,21 @@ std::string normalize_spaces(std::string_view text) {
   return result;
 }
 
+// What spreadsheets, databases and data frames write for a missing value, in lower case.
+constexpr auto missing_value_texts = std::to_array<std::string_view>(
+    {"#n/a", "#ref!", "#value!", "#name?", "#null!", "#num!", "#div/0!", "n/a", "na", "nan", "null",
+     "(null)", "none", "\\n", "-"});
+
+bool is_missing_value(std::string_view cell) {
+  return std::ranges::any_of(missing_value_texts, [&](std::string_view text) {
+    return std::ranges::equal(cell, text, {},
+                              [](unsigned char code) { return std::tolower(code); });
+  });
+}
+
 class RowReader {
  public:
-  RowReader(std::string_view text, char delimiter) : rest_(text) {
+  RowReader(std::string_view text, char delimiter) : rest_(text), delimiter_(delimiter) {
     csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI);
     csv_set_delim(&parser_, static_cast<unsigned char>(delimiter));
   }
@@ -62,14 +74,16 @@ class RowReader {
   RowReader& operator=(const RowReader&) = delete;
   ~RowReader() { csv_free(&parser_); }
 
-  // Returns nullptr after the last row. Skips empty lines, and those that start with '#'.
+  // Returns nullptr after the last row. Skips empty lines and comments.
   const Cells* read_row() {
     cells_.clear();
     is_complete_ = false;
     for (std::size_t row_size = 0; !is_complete_ && !rest_.empty();) {
       const std::string_view line = take_line();
       if (row_size == 0) {
-        if (line.starts_with('#') || line.find_first_not_of(" \t\r\n") == line.npos) continue;
+        const bool is_comment =
+            line.starts_with('#') && !is_missing_value(line.substr(0, line.find(delimiter_)));
+        if (is_comment || line.find_first_not_of(" \t\r\n") == line.npos) continue;
         row_line_number_ = line_count_;
       }
       row_size += line.size();
@@ -110,6 +124,7 @@ class RowReader {
 
   csv_parser parser_{};
   std::string_view rest_;
+  char delimiter_;
   Cells cells_;
   bool is_complete_ = false;
   std::uint32_t line_count_ = 0;
@@ -206,6 +221,10 @@ Prefix parse_prefix_cell(std::string_view cell) {
 PrefixTable parse_prefix_csv(std::string_view text) {
   constexpr std::string_view byte_order_mark = "\ufeff";
   if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  if (text.substr(0, max_preamble_size).find('\0') != std::string_view::npos) {
+    throw std::invalid_argument(
+        "it has null bytes, as UTF-16 and UTF-32 do; save the file as CSV UTF-8");
+  }
   RowReader reader{text, find_delimiter(text)};
   TableBuilder builder;
   try {
@@ -215,8 +234,11 @@ PrefixTable parse_prefix_csv(std::string_view text) {
       if (std::ranges::all_of(*cells, &std::string::empty) || header.is_repeated_by(*cells))
         continue;
       header.check_size(*cells);
-      const auto get_cell = [&](Column column) { return header.get_cell(*cells, column); };
-      builder.add_row({.prefix = parse_prefix_cell(get_cell(prefix_column)),
+      const auto get_cell = [&](Column column) {
+        const std::string_view cell = header.get_cell(*cells, column);
+        return is_missing_value(cell) ? std::string_view{} : cell;
+      };
+      builder.add_row({.prefix = parse_prefix_cell(header.get_cell(*cells, prefix_column)),
                        .location = builder.parse_location(
                            get_cell(site_column), get_cell(isp_column), get_cell(domain_column)),
                        .number = reader.get_line_number()});

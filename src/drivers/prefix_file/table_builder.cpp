@@ -1,10 +1,12 @@
 #include "drivers/prefix_file/table_builder.h"
 
 #include <fmt/format.h>
+#include <uninorm.h>
 
 #include <boost/locale/encoding_utf.hpp>
 #include <cctype>
 #include <charconv>
+#include <memory>
 #include <stdexcept>
 
 #include "base/printable_text.h"
@@ -22,6 +24,21 @@ std::string_view remove_zero_fraction(std::string_view text) {
   const std::string_view rest = text.substr(size);
   return rest == ".0" || rest == ".00" || rest == ",0" || rest == ",00" ? text.substr(0, size)
                                                                         : text;
+}
+
+// Returns UTF-8 in Unicode's form NFC, because programs differ in how they store an accent. Other
+// encodings stay unchanged.
+std::string normalize_name(std::string_view text) {
+  std::string name{remove_zero_fraction(text)};
+  if (std::ranges::all_of(name, [](unsigned char code) { return code < 0x80; }) ||
+      boost::locale::conv::utf_to_utf<char>(name) != name) {
+    return name;
+  }
+  std::size_t size = 0;
+  const std::unique_ptr<std::uint8_t, decltype(&std::free)> bytes{
+      u8_normalize(UNINORM_NFC, to_byte_view(name).data(), name.size(), nullptr, &size), std::free};
+  if (!bytes) throw std::bad_alloc{};
+  return {bytes.get(), bytes.get() + size};
 }
 
 std::uint32_t parse_site_id(std::string_view text) {
@@ -58,11 +75,11 @@ Location TableBuilder::parse_location(std::string_view site_id, std::string_view
                                       std::string_view domain) {
   Location location;
   if (!site_id.empty()) location.site_id = parse_site_id(site_id);
-  if (!domain.empty()) location.domain_id = derive_name_id(remove_zero_fraction(domain));
+  if (!domain.empty()) location.domain_id = derive_name_id(normalize_name(domain));
   if (!isp.empty()) {
-    isp = remove_zero_fraction(isp);
-    location.isp_id = derive_name_id(isp);
-    const auto [entry, is_new] = isp_names_.try_emplace(*location.isp_id, isp);
+    const std::string name = normalize_name(isp);
+    location.isp_id = derive_name_id(name);
+    const auto [entry, is_new] = isp_names_.try_emplace(*location.isp_id, name);
     if (is_new) check_isp_name(entry->second);
   }
   return location;

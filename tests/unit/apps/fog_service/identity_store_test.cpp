@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "apps/config/cluster_config.h"
 #include "drivers/posix/text_file.h"
 #include "transport/site_list.h"
 #include "wire/coding/chunk.h"
@@ -61,6 +62,15 @@ TEST_F(IdentityStoreTest, TokenThatAnEarlierReleaseRenewedOutlastsANewClusterFil
   EXPECT_EQ(read_token(issue_fog_token({1}, 1), 2), issue_fog_token({2}, 1));
   EXPECT_EQ(read_token(issue_fog_token({2}, 7), 2), issue_fog_token({2}, 7));
   EXPECT_EQ(read_token(issue_fog_token({3}, 1), 3), issue_fog_token({3}, 1));
+}
+
+TEST_F(IdentityStoreTest, EarlierReleaseReadsTheKeysThatBelongToAnUnrenewedToken) {
+  open_store().store_update(make_cluster(2), "1.first");
+  EXPECT_EQ(open_store().read_identity().cluster->server_public_key, Key256{2});
+  const ClusterInfo top_level = config::read_fetched_cluster_info(
+      config_file::ConfigTable::read_file(directory / "updated_identity.toml"));
+  EXPECT_EQ(top_level.server_public_key, Key256{1});
+  EXPECT_EQ(top_level.origin_public_key, make_cluster(1).origin_public_key);
 }
 
 TEST_F(IdentityStoreTest, RepeatsAFailedWrite) {

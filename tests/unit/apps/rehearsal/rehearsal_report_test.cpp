@@ -144,6 +144,56 @@ TEST(RehearsalReportTest, FailsIfAViewerNeverPlays) {
   EXPECT_THAT(report.summary, HasSubstr("FAILED: 1 of 3 viewers never played"));
 }
 
+// The stream pauses for `pause` after 5 s, and continues with the next sequence number.
+HostRecord record_pause(Duration pause, TrackFormat format = TrackFormat::transport_stream) {
+  HostRecorder host{plan, 0};
+  for (std::uint32_t viewer_index = 0; viewer_index < plan.viewer_count; ++viewer_index) {
+    play_viewer(host, viewer_index, [&](auto&, std::uint32_t index, PlayedChunk& chunk) {
+      const Duration time = index * chunk_interval;
+      chunk.format = format;
+      if (time >= 5s) chunk.sequence.value -= pause / chunk_interval;
+      return time < 5s || time >= 5s + pause;
+    });
+  }
+  return host.finish_record(plan.duration);
+}
+
+TEST(RehearsalReportTest, FailsIfTheStreamStopsWithoutASkip) {
+  EXPECT_TRUE(create_report({record_pause(2500ms)}).is_passed);
+  const checker::Report report = create_report({record_pause(6s)});
+  EXPECT_FALSE(report.is_passed);
+  EXPECT_THAT(report.summary, HasSubstr("FAILED: the viewers got no chunk for 5 s, from 6 s on"));
+}
+
+TEST(RehearsalReportTest, PauseOfACmafStreamFailsOnlyIfTheServersReportAProblem) {
+  HostRecord record = record_pause(6s, TrackFormat::cmaf);
+  EXPECT_TRUE(create_report({record}).is_passed);
+  record.servers = ServerRecord{.had_critical_problem = true};
+  EXPECT_FALSE(create_report({record}).is_passed);
+}
+
+TEST(RehearsalReportTest, FailsIfAViewerIsEvicted) {
+  const checker::Report report =
+      create_report({record_host([](ViewerRecorder& viewer, std::uint32_t index, auto&) {
+        if (index == 100)
+          viewer.report_notice(PlayerNotice::access_denied, "an edge ended the session");
+        return index < 100;
+      })});
+  EXPECT_FALSE(report.is_passed);
+  EXPECT_THAT(report.summary, HasSubstr("FAILED: edges ended the sessions of 1 of 3 viewers"));
+}
+
+TEST(RehearsalReportTest, JudgesOneOfSeveralHostsByItsOwnViewers) {
+  RehearsalPlan shared_plan = plan;
+  shared_plan.host_count = 2;
+  HostRecorder host{shared_plan, 1};
+  play_viewer(host, 1);
+  HostRecord record = host.finish_record(plan.duration);
+  EXPECT_TRUE(create_host_report(record).is_passed);
+  record.lateness_us.add_value(2 * max_lateness.count());
+  EXPECT_FALSE(create_host_report(record).is_passed);
+}
+
 TEST(RehearsalReportTest, IsInvalidIfTheHostWasTooSlow) {
   HostRecord record = record_host();
   record.lateness_us.add_value(2 * max_lateness.count());

@@ -20,6 +20,7 @@ TEST(CsvReaderTest, ReadsTheSameLocationFromEachSpreadsheetDialect) {
            "Net,7.00,,\n,,,\n",
            "# From \"ipam\"\n,prefix,site,isp,domain,notes\n,192.0.2.0/24,3,Télé "
            "Net,7,\"a,\n\"\"b\"\"\"\n",
+           "prefix,site,isp,domain\n192.0.2.0/24,3,Te\u0301le\u0301 Net,7\n",
            "cidr | site | isp | domain\n 192.0.2.0/24\u00a0| 3 | Télé Net | 7\n \t\n",
            "prefix,site,isp,domain\n192.0.2.0/24,3,Télé "
            "Net,7\nprefix,site,isp,domain\n192.0.2.0/24,3,télé NET,7",
@@ -39,6 +40,15 @@ TEST(CsvReaderTest, LeavesEmptyCellsAndAbsentColumnsUnknown) {
   EXPECT_EQ(table.find_location(*parse_ip_address("10.0.0.1")), Location{.site_id = 0});
 }
 
+TEST(CsvReaderTest, LeavesTheMissingValuesOfExportsUnknown) {
+  for (const std::string cell : {"#N/A", "#REF!", "NULL", "NaN", "None", "\\N", "-"}) {
+    const PrefixTable table = parse_prefix_csv("isp,domain,prefix,site\n" + cell + ',' + cell +
+                                               ",10.0.0.0/8,3\n,7,11.0.0.0/8," + cell);
+    EXPECT_EQ(table.find_location(*parse_ip_address("10.0.0.1")), Location{.site_id = 3}) << cell;
+    EXPECT_EQ(table.find_location(*parse_ip_address("11.0.0.1")), Location{.domain_id = 7}) << cell;
+  }
+}
+
 TEST(CsvReaderTest, NamesTheLineAndTheCauseOfEachError) {
   const std::string header = "prefix,site_id,isp,domain\r\n\r\n";
   const std::vector<std::pair<std::string, std::string>> cases{
@@ -46,6 +56,7 @@ TEST(CsvReaderTest, NamesTheLineAndTheCauseOfEachError) {
       {"192.0.2.0/24,3,a,7\n", "the header row"},
       {"prefix,stie,isp,domain\n",
        "line 1: the title \"stie\" is invalid: rename it if it means site_id"},
+      {std::string{"\xff\xfep\0,\0", 6}, "as UTF-16 and UTF-32 do"},
       {"prefix,site,site_id\n", "an earlier column is site_id too"},
       {header + "192.0.2/24,3,a,7", "line 3: prefix \"192.0.2/24\" is invalid"},
       {header + ",3,a,7", "line 3: prefix \"\" is invalid"},
