@@ -174,6 +174,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [stream-index](stream-index.md): One signed, replicated index of epochs, matches, periods and cues replaces the guesses of edges and packagers.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
 - [skips-within-a-session](skips-within-a-session.md): Wrong answers at a start, a switch or a failover, and the facts that players lacked.
+- [one-count](one-count.md): How each play and skip reaches exactly one edge, and how an answer knows what it lacks.
 - [cumulative-counts](cumulative-counts.md): Chunk totals that `sessions` merges, and the size of a week of records.
 - [session-records](session-records.md): Recording what each account saw.
 - [rehearsal](rehearsal.md): Real players against a deployed cluster, and how servers tell them from viewers.

@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: The p99 delay at this edge is near the playout deadline.
       - alert: FogrelayViewersWaiting
-        expr: sum(fogrelay_edge_players_waiting) > 0
+        expr: sum(fogrelay_edge_viewers_waiting) > 0
         for: 30s
         labels: { severity: warning }
         annotations:

@@ -11,7 +11,7 @@ namespace fogrelay::inline control {
 struct ServerName {
   Role role{};
   std::uint32_t id = 0;  // The site id, or the index of an origin.
-  bool operator==(const ServerName&) const = default;
+  auto operator<=>(const ServerName&) const = default;
 };
 
 inline std::string format_server_name(ServerName name) {

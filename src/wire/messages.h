@@ -53,6 +53,33 @@ struct PlaybackTotals {
   bool operator==(const PlaybackTotals&) const = default;
 };
 
+struct ViewerCounts {
+  std::uint32_t played_count = 0;
+  std::uint32_t skipped_count = 0;
+  std::uint32_t first_skip_count = 0;  // One for each match in which the player has skipped.
+  std::uint32_t absence_ms = 0;        // The player was admitted, and had no edge and no chunk.
+
+  bool operator==(const ViewerCounts&) const = default;
+};
+
+enum class ViewerPresence : std::uint8_t {
+  elsewhere,  // Another edge counts the viewer as playing or waiting.
+  counted,
+  arriving,  // The previous home edge is silent, and counts the viewer if it still runs.
+};
+
+// One edge's share of a player's figures. The edge counts `accepted` plus `offered`.
+struct PlaybackReport {
+  ViewerCounts accepted;  // The sum of the session's offers that this edge has answered.
+  // No other edge has these. The player may withdraw them until this edge answers.
+  ViewerCounts offered;
+  std::uint64_t delay_ranks = 0;    // Of the offered plays. See encode_delay_ranks.
+  std::uint32_t playing_age_s = 0;  // Since the first admission of any session, rounded up.
+  std::uint32_t session_age_s = 0;  // Since the first update with this player_id, rounded up.
+  ViewerPresence presence{};
+  bool has_cdn = false;  // The viewer plays from a CDN while the player has no stream.
+};
+
 // The renditions that a player cannot decode.
 struct RenditionExclusion {
   std::vector<TrackId> track_ids;
@@ -96,10 +123,10 @@ struct PlayerUpdate {
   std::optional<std::uint32_t> missing_key_id;
   std::uint32_t newest_key_id = 0;
   // The four counts are the part of `totals` that no edge has answered, and that the player has
-  // sent to no other edge.
+  // sent to no other edge. They show who skips now; `report` has the counts for statistics.
   std::uint32_t played_count = 0;
   std::uint32_t skipped_count = 0;
-  Duration max_delay{};              // Since the last update.
+  Duration max_delay{};              // At the release of a chunk, since the last update.
   bool is_queued_elsewhere = false;  // A higher-ranked edge counts this waiting player.
   std::optional<SiteListProgress> site_list;
   // The requested increase replaces a poor source that still works, so it must not use the reserve.
@@ -139,6 +166,7 @@ struct PlayerUpdate {
   // Set after a recent loss of fog stripes. The first chunk that a step down may replace.
   SequenceNumber step_down_sequence;
   std::uint64_t lost_node_id = 0;  // With lost_stripe_count: the node of the latest such stripe.
+  std::optional<PlaybackReport> report;
 };
 
 // Why an edge does not queue a join.

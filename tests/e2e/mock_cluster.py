@@ -11,7 +11,8 @@ FOG_NODE_COUNT = 14_400_000
 # Cluster totals, which the sites share equally. For a counter, the increase per second.
 TOTALS = {
     "edge_players_admitted": VIEWER_COUNT,
-    "edge_players_waiting": 0,
+    "edge_viewers_playing": VIEWER_COUNT,
+    "edge_viewers_waiting": 0,
     "edge_players_starved": 0,
     "edge_player_fog_stripes": 19 * VIEWER_COUNT,
     "edge_direct_stripes": VIEWER_COUNT,
@@ -73,7 +74,9 @@ class MockServer(socketserver.TCPServer):
 
     def get_status(self):
         uptime_s = time.monotonic() - self.start_time
+        viewer_metrics = {n: v for n, v in self.metrics.items() if n.startswith("edge_viewers_")}
         return {
+            "viewers": [{"stream": "main", "client": "native", "metrics": viewer_metrics}],
             "role": self.role,
             "id": self.id,
             "ready": True,

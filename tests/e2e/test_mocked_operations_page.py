@@ -100,7 +100,7 @@ def test_page_withdraws_its_figures_until_the_dashboard_returns(pool, dashboard,
 def test_problems_name_their_sites_and_fit_every_screen(mocks, page):
     for edge in mocks.edges:
         edge.metrics["edge_spare_bytes_per_second"] /= 2
-        edge.metrics["edge_players_waiting"] = 200_000
+        edge.metrics["edge_viewers_waiting"] = 200_000
     page.wait_for_text("headline", "Edge reserve too low")
     mocks.schedulers[217].error = "<img src=x>" + "x" * 100
     mocks.edges[40].metrics["edge_player_delay_p99_seconds"] = 4.101
@@ -130,3 +130,20 @@ def test_selection_survives_a_changed_value_and_a_moved_row(mocks, page):
     mocks.edges[40].metrics["edge_player_delay_p99_seconds"] = 12
     page.wait_for_text("delay-value", "12,000 ms")
     assert page.browser.execute_script(get_selection) == "12,000 ms"
+
+
+@pytest.mark.parametrize("mocks", [4], indirect=True)
+def test_history_has_each_failure_and_its_viewers_until_a_stop(mocks, dashboard, page):
+    mocks.edges[0].error = "stopped"
+    page.wait_for_text("incidents", "site 0")
+    wait_until(lambda: re.search(r"at least ([4-9]|\d\d) s", page.get_text("incidents")), "4 s")
+    mocks.edges[2].error = "stopped"
+    page.wait_for_text("incidents", "Servers are not ready: edge 2")
+    rows = [row.split("\t") for row in page.get_text("incidents").strip().splitlines()]
+    assert [row[-2:] for row in rows] == [["2", "4,800,000"], ["0", "4,800,000"]]
+
+    mocks.edges[1].metrics["edge_viewers_playing"] = 1
+    page.wait_for_count("playing", lambda count: count == VIEWER_COUNT // 4 + 1, "fewer viewers")
+    stop_process(dashboard)
+    history = json.loads((mocks.config_path.parent / "dashboard" / "history.json").read_text())
+    assert history["samples"][-1]["playing"] == VIEWER_COUNT // 4 + 1

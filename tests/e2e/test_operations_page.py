@@ -57,6 +57,7 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         page.start_event("power-cut")
         page.wait_for_text("figures", "lost in the last 30 s")
         operator.wait_for_summary(fog_nodes=57)
+        page.wait_for_text("incidents", "Fog nodes were lost")
         page.start_event("lossy-nodes")
         time.sleep(6)  # The playout deadline, a player's report and the page's poll.
         page.wait_for_video()

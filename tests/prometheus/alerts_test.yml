@@ -155,7 +155,7 @@ tests:
               summary: The p99 delay at this edge is near the playout deadline.
   - interval: 5s
     input_series:
-      - { series: 'fogrelay_edge_players_waiting{job="fogrelay"}', values: 0x24 90x23 }
+      - { series: 'fogrelay_edge_viewers_waiting{job="fogrelay"}', values: 0x24 90x23 }
     alert_rule_test:
       - { eval_time: 2m, alertname: FogrelayViewersWaiting, exp_alerts: [] }
       - eval_time: 2m50s

@@ -12,6 +12,7 @@
  * @property {Figure} declared_mbps
  * @property {Figure} playing
  * @property {Figure} waiting
+ * @property {Figure} on_cdn Outside the rollout.
  * @property {Figure} starved
  * @property {Figure} stalled
  * @property {Figure} denied
@@ -26,6 +27,7 @@
  * @property {Figure} spare_egress_mbps
  * @property {Figure} reserve_needed_mbps
  * @property {Figure} fog_nodes
+ * @property {number} lost_fog_nodes In the last 30 s. It is 0 unless that exceeds ordinary churn.
  * @property {Figure} demoted_nodes
  * @property {Figure} banned_nodes
  */
@@ -97,6 +99,7 @@
  * @property {number} history_version Changes with the History.
  * @property {Problem[]} problems Critical ones first.
  * @property {string[]} controls
+ * @property {string[]} incomplete Which sites' chunks the totals lack, and why.
  * @property {Track[]} tracks Empty if no active origin answers.
  * @property {Origin[]} origins
  * @property {Site[]} sites

@@ -24,9 +24,6 @@ import { groupServers } from "./servers.js";
  * @property {(sample: Sample) => HTMLElement} [createBar]
  */
 
-const NODE_LOSS_WINDOW_S = 30;
-const MAX_CHURN_FRACTION = 0.03;
-
 /**
  * @param {Sample} sample
  * @returns {string}
@@ -34,6 +31,15 @@ const MAX_CHURN_FRACTION = 0.03;
 function describeOtherViewers(sample) {
   if (sample.stalled) return `${formatCount(sample.stalled)} admitted, but stalled`;
   return sample.starved ? `${formatCount(sample.starved)} more lack stripes` : "with every stripe";
+}
+
+/**
+ * @param {Sample} sample
+ * @returns {string}
+ */
+function describeUnadmittedViewers(sample) {
+  if (sample.denied) return `${formatCount(sample.denied)} or more refused`;
+  return sample.on_cdn ? `${formatCount(sample.on_cdn)} more on the CDN` : "until an edge admits them";
 }
 
 /**
@@ -60,8 +66,7 @@ const PANELS = [
     title: "Viewers waiting",
     role: "edge",
     formatValue: (sample) => formatCount(sample.waiting),
-    formatDetail: (sample) =>
-      sample.denied ? `${formatCount(sample.denied)} or more refused` : "until an edge admits them",
+    formatDetail: describeUnadmittedViewers,
   },
   {
     id: "stream",
@@ -139,17 +144,6 @@ function createPanel({ id, title }, { value, detail, severity = "", bar }) {
 }
 
 /**
- * Returns 0 unless the recent loss exceeds ordinary churn.
- * @param {Cluster} cluster
- */
-function countLostNodes({ samples }) {
-  const startTime = (samples.at(-1)?.time_s ?? 0) - NODE_LOSS_WINDOW_S;
-  const counts = samples.filter((sample) => sample.time_s >= startTime).map((sample) => sample.fog_nodes ?? 0);
-  const lostCount = Math.max(...counts) - (counts.at(-1) ?? 0);
-  return lostCount > MAX_CHURN_FRACTION * Math.max(...counts) ? lostCount : 0;
-}
-
-/**
  * @param {Panel} panel
  * @param {Cluster} cluster
  * @returns {HTMLElement}
@@ -166,10 +160,12 @@ function createFigure(panel, cluster) {
   if (panel.role !== "origin" && answerCount < servers.length) {
     detail += ` (${answerCount} of ${servers.length} ${panel.role}s)`;
   }
-  const lostNodeCount = panel.id === "fog" && answerCount === servers.length ? countLostNodes(cluster) : 0;
-  if (lostNodeCount > 0) detail = `${formatCount(lostNodeCount)} lost in the last ${NODE_LOSS_WINDOW_S} s`;
+  const lostNodeCount = panel.id === "fog" ? sample.lost_fog_nodes : 0;
+  if (lostNodeCount > 0) detail = `${formatCount(lostNodeCount)} lost in the last 30 s`;
+  if (panel.id === "skips" && cluster.incomplete.length > 0) detail += `. Incomplete: ${cluster.incomplete[0]}`;
+  const hasStoppedStream = cluster.problems.some(({ topic, severity }) => topic === "stream" && severity === "critical");
   const severity =
-    panel.id === "playing" && sample.stalled
+    panel.id === "playing" && sample.stalled && hasStoppedStream
       ? "critical"
       : cluster.problems.find((problem) => problem.topic === panel.id)?.severity;
   const lossSeverity = lostNodeCount > 0 ? "warning" : undefined;

@@ -46,7 +46,8 @@ export function showClusterState(cluster) {
   showProblems(cluster.problems);
   if (cluster.problems.length === 0) {
     const sample = cluster.samples.at(-1);
-    if (!sample?.playing) showHeadline("neutral", "Ready, no viewers");
+    if (sample?.stalled) showHeadline("warning", "A few viewers are stalled");
+    else if (!sample?.playing) showHeadline("neutral", sample?.on_cdn ? "All viewers on the CDN" : "Ready, no viewers");
     else if (sample.delay_p99_ms === null) showHeadline("neutral", "No reports from viewers yet");
     else showHeadline("good", "All viewers on time");
   }

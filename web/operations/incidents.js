@@ -17,13 +17,21 @@ function formatSites(/** @type {number[]} */ ids) {
   return ranges.join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
-/** @param {Incident} incident */
-function createRow(incident) {
+function describeIncident(/** @type {Incident} */ { kind, first_title: title }) {
+  if (title.startsWith(`${kind}: `)) return title;
+  return title.startsWith(kind) ? kind : `${kind}: ${title}`;
+}
+
+/**
+ * @param {Incident} incident
+ * @param {number} pollTime The Unix time of the last poll.
+ */
+function createRow(incident, pollTime) {
   const { start_time_s: startTime, end_time_s: endTime } = incident;
-  const duration = formatDuration((endTime ?? incident.last_time_s) - startTime);
+  const duration = formatDuration((endTime ?? (incident.is_open ? pollTime : incident.last_time_s)) - startTime);
   const openEnd = incident.is_open ? "continues" : "unknown: the dashboard was down";
   const texts = [
-    incident.first_title.startsWith(incident.kind) ? incident.kind : `${incident.kind}: ${incident.first_title}`,
+    describeIncident(incident),
     formatWallTime(startTime),
     endTime === null ? openEnd : formatWallTime(endTime),
     endTime === null ? `at least ${duration}` : duration,
@@ -35,17 +43,22 @@ function createRow(incident) {
     cell.dataset.label = COLUMNS[index];
     return cell;
   });
+  if (incident.severity === "critical") cells[0]?.append(" (critical)");
   const row = createElement("tr", "", ...cells);
-  row.dataset.key = `${incident.kind} ${startTime}`;
+  row.dataset.key = `${incident.kind} ${incident.severity} ${startTime}`;
   return row;
 }
 
-/** @param {Incident[]} incidents */
-export function showIncidents(incidents) {
+/**
+ * @param {import("./api.js").Cluster} cluster
+ * @param {Incident[]} incidents
+ */
+export function showIncidents(cluster, incidents) {
+  const pollTime = (cluster.samples.at(-1)?.time_s ?? 0) + cluster.wall_clock_offset_s;
   getElement("incident-panel").hidden = incidents.length === 0;
   updateChildren(
     "incident-columns",
     COLUMNS.map((label) => createElement("th", "", label)),
   );
-  updateChildren("incidents", incidents.map(createRow).reverse());
+  updateChildren("incidents", incidents.map((incident) => createRow(incident, pollTime)).reverse());
 }

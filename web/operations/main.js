@@ -51,8 +51,8 @@ async function refreshPage() {
     if (cluster.history_version !== historyVersion) {
       history = await fetchHistory();
       historyVersion = cluster.history_version;
-      showIncidents(history.incidents);
     }
+    showIncidents(cluster, history.incidents);
     document.body.classList.remove("stale");
     void showVideo(cluster.video_url);
     showClusterState(cluster);

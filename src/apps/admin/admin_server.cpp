@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "apps/admin/admin_client.h"
@@ -82,9 +84,19 @@ class HttpAdminServer final : public AdminServer {
     server_.start();
   }
 
+  ~HttpAdminServer() override {
+    server_.stop();
+    if (slow_query_thread_) slow_query_thread_->join();
+    slow_responders_.clear();
+  }
+  HttpAdminServer(const HttpAdminServer&) = delete;
+  HttpAdminServer& operator=(const HttpAdminServer&) = delete;
+
   [[nodiscard]] Address get_local_address() const override { return server_.get_address(); }
 
  private:
+  using Responder = std::shared_ptr<http::HttpResponder>;
+
   void enable_controls() {
     server_.add_route("GET", "/challenge", [this](const http::HttpRequest&) {
       return http::HttpResponse{.body =
@@ -126,8 +138,12 @@ class HttpAdminServer final : public AdminServer {
           };
     }
     for (const char* path : {"/control", "/query"}) {
-      server_.add_route("POST", path,
-                        std::bind_front(&HttpAdminServer::handle_signed_request, this));
+      server_.add_async_route("POST", path,
+                              [this](const http::HttpRequest& request, const Responder& responder) {
+                                if (std::optional<http::HttpResponse> response =
+                                        handle_signed_request(request, responder))
+                                  responder->send(std::move(*response));
+                              });
     }
   }
 
@@ -180,7 +196,9 @@ class HttpAdminServer final : public AdminServer {
     return !config_.replica->is_catching_up();
   }
 
-  http::HttpResponse handle_signed_request(const http::HttpRequest& request) {
+  // Returns nullopt if `responder` gets the response later.
+  std::optional<http::HttpResponse> handle_signed_request(const http::HttpRequest& request,
+                                                          const Responder& responder) {
     const auto [result, operator_name] = authenticator_.authenticate_request(
         posix::get_monotonic_time(), *config_.get_keys(),
         get_controls()->role_controls.revoked_operators,
@@ -206,20 +224,41 @@ class HttpAdminServer final : public AdminServer {
                                         "or by an operator of its operators file",
                                         format_server_name(name_)));
     }
+    AuditEntry entry = describe_request(request.body);
+    entry.operator_name = operator_name.empty() ? "(control secret)" : operator_name;
+    if (request.path == "/query" && config_.slow_actions.contains(entry.action)) {
+      start_slow_query(request.body, std::move(entry), responder);
+      return std::nullopt;
+    }
     http::HttpResponse response =
         request.path == "/query"
             ? execute_query(request.body)
             : execute_control(
                   {request.body, request.get_query_parameter("signature").value_or("")});
-    AuditEntry entry = describe_request(request.body);
     if (entry.action == "full_status") return response;  // Monitoring scripts poll it.
-    entry.operator_name = operator_name.empty() ? "(control secret)" : operator_name;
-    entry.result =
-        response.status == 200 ? "ok" : response.body.substr(0, response.body.find('\n'));
-    audit_log_.add_entry(entry);
+    audit_response(std::move(entry), response);
     // A query changes nothing, and an export can have thousands of pages.
     if (request.path == "/control") audit_log_.sync_entries();
     return response;
+  }
+
+  void audit_response(AuditEntry entry, const http::HttpResponse& response) {
+    entry.result =
+        response.status == 200 ? "ok" : response.body.substr(0, response.body.find('\n'));
+    audit_log_.add_entry(entry);
+  }
+
+  void start_slow_query(std::string body, AuditEntry entry, const Responder& responder) {
+    if (!slow_query_thread_) slow_query_thread_.emplace(1);
+    slow_responders_.push_back(responder);
+    boost::asio::post(*slow_query_thread_,
+                      [this, body = std::move(body), entry = std::move(entry)] {
+                        server_.post([this, entry, response = execute_query(body)] {
+                          audit_response(entry, response);
+                          slow_responders_.front()->send(response);
+                          slow_responders_.pop_front();
+                        });
+                      });
   }
 
   http::HttpResponse refuse_request(const std::string& operator_name,
@@ -307,6 +346,8 @@ class HttpAdminServer final : public AdminServer {
   std::map<std::string, TimePoint> drain_reservations_;   // By request id: the expiry.
   std::optional<ServerStatus> status_;                    // Unset if the role did not respond.
   TimePoint status_time_ = infinite_past;
+  std::optional<boost::asio::thread_pool> slow_query_thread_;
+  std::deque<Responder> slow_responders_;  // In the order of their queries.
   http::HttpServer server_;  // Last, so that its thread ends before the other members do.
 };
 

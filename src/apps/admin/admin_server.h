@@ -22,6 +22,9 @@ struct AdminConfig {
   std::filesystem::path operators_path;  // Lists the named operators. It may be absent.
   // The queries that need an operator's signature, by action. They run on the HTTP thread.
   std::map<std::string, std::function<nlohmann::json(const nlohmann::json& query)>> queries;
+  // These queries and documents read files. They run on a further thread, so that they delay no
+  // control and no status.
+  std::set<std::string> slow_actions;
 };
 
 class AdminServer {

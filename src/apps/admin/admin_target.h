@@ -8,7 +8,8 @@
 
 namespace fogrelay::admin {
 
-// Returns JSON for the parameters of a signed query. It runs on the HTTP thread.
+// Returns JSON for the parameters of a signed query. It runs on the HTTP thread, or on that of
+// AdminConfig::slow_actions.
 using DocumentReader = std::function<std::string(const std::map<std::string, std::string>& query)>;
 
 // The defaults suit fog nodes and players, which have metrics and health, and no controls.
@@ -19,6 +20,8 @@ struct AdminTarget {
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
   std::function<void(ServerStatus& status)> collect_role_status = [](ServerStatus&) {};
   std::map<std::string, DocumentReader> documents;  // By "/" and the action.
+  // Called about every second with the ids of the site list in force.
+  std::function<void(const std::set<std::uint32_t>& site_ids)> observe_sites = [](const auto&) {};
 };
 
 // Adds the role's state and metrics, and the metrics of `loop`, to `status`.

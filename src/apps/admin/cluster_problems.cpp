@@ -116,9 +116,25 @@ class ProblemFinder {
     return ids;
   }
 
-  [[nodiscard]] Figure sum_metric(std::string_view name) const {
+  [[nodiscard]] Figure count_viewers(const auto& predicate,
+                                     std::optional<std::string_view> stream_name = {}) const {
     Figure sum;
-    for (const ServerReply& reply : replies_) add_figure(sum, find_metric(reply, name));
+    for (const ServerReply& reply : replies_) {
+      if (predicate(reply)) add_figure(sum, count_served_viewers(reply, stream_name));
+    }
+    return sum;
+  }
+
+  // A player that moves reports skips to several edges, of which one counts it as a viewer.
+  [[nodiscard]] Figure count_skipping_viewers() const {
+    Figure sum;
+    for (const ServerReply& reply : replies_) {
+      if (const Figure count = count_served_viewers(reply)) {
+        add_figure(sum, std::min(find_metric(reply, "edge_players_skipping"),
+                                 Figure{*count +
+                                        sum_viewer_metric(*reply.status, "edge_viewers_waiting")}));
+      }
+    }
     return sum;
   }
 
@@ -141,7 +157,7 @@ class ProblemFinder {
                          is_stopped ? "The stream has stopped for every viewer."
                                     : "The state of the input is unknown.",
                          {},
-                         is_stopped ? sum_metric("edge_players_admitted") : Figure{},
+                         is_stopped ? summary_.stalled_count : Figure{},
                          is_stopped ? "The stream has stopped" : "",
                          is_stopped ? find_stall_duration_s() : 0});
   }
@@ -175,8 +191,12 @@ class ProblemFinder {
     for (const auto& [name, match] : matches_.matches) {
       if (matches_.has_ended(match) || !is_without_video(name)) continue;
       stopped_streams_.insert(name);
-      problems_.push_back({critical, "stream", fmt::format("Stream {} has no video", name),
-                           "It has stopped, or has not begun, and its match has not ended."});
+      problems_.push_back({critical,
+                           "stream",
+                           fmt::format("Stream {} has no video", name),
+                           "It has stopped, or has not begun, and its match has not ended.",
+                           {},
+                           count_viewers([](const ServerReply&) { return true; }, name)});
     }
   }
 
@@ -197,20 +217,20 @@ class ProblemFinder {
                       summary_.starved_count});
     add_site_problem({skip_severity, "skips", "Viewers skip chunks",
                       "Chunks have missed the playout deadline.", skipping_site_ids,
-                      sum_metric("edge_players_skipping")});
+                      count_skipping_viewers()});
     const auto is_late = [](const ServerReply& reply) {
       return find_delay_p99(reply) > promised_delay_seconds;
     };
     add_site_problem(
         {critical, "delay", "Viewers are late",
          fmt::format("The p99 delay exceeds the promised {} s.", promised_delay_seconds),
-         select_ids(Role::edge, is_late)});
+         select_ids(Role::edge, is_late), count_viewers(is_late)});
     const auto has_high_delay = [&](const ServerReply& reply) {
       return find_delay_p99(reply) > high_delay_seconds && !is_late(reply);
     };
     add_site_problem({warning, "delay", "High delay",
                       fmt::format("The p99 delay exceeds {} s.", high_delay_seconds),
-                      select_ids(Role::edge, has_high_delay)});
+                      select_ids(Role::edge, has_high_delay), count_viewers(has_high_delay)});
   }
 
   // Such as "Unreachable: edges 3-5 (Connection refused). Draining: scheduler 7."
@@ -259,6 +279,10 @@ class ProblemFinder {
          std::move(site_ids),
          {},
          "Servers are not ready"});
+    for (const ServerReply& reply : replies_) {
+      if (is_unready(reply))
+        problems_.back().servers[reply.endpoint.name] = count_served_viewers(reply);
+    }
   }
 
   void check_operator_file() {
@@ -488,8 +512,7 @@ bool are_skips_widespread(const std::vector<ServerReply>& replies) {
     add_figure(skipping_count, find_metric(reply, "edge_players_skipping"));
     admitted_count += find_metric(reply, "edge_players_admitted").value_or(0);
   }
-  return !skipping_count ||
-         *skipping_count > 0.02 * admitted_count + std::min(5.0, admitted_count / 2);
+  return !skipping_count || is_widespread(*skipping_count, admitted_count);
 }
 
 std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,

@@ -17,6 +17,8 @@ struct Problem {
   Figure viewer_count;               // That it affects.
   std::string general_title;         // Without servers and counts. Empty if `title` has none.
   double elapsed_s = 0;              // How long it has lasted, if the servers know that.
+  // Set if each server can have the problem by itself: the viewers that it had last, if known.
+  std::map<ServerName, Figure> servers;
 
   // Equal for the same problem in successive polls.
   [[nodiscard]] const std::string& get_kind() const {
@@ -25,7 +27,7 @@ struct Problem {
 };
 
 [[nodiscard]] std::string_view describe_stream_state(StreamState state);
-// The threshold is that of the alert FogrelayViewersSkipChunks. Also true if it is unknown.
+// See is_widespread. Also true if it is unknown.
 [[nodiscard]] bool are_skips_widespread(const std::vector<ServerReply>& replies);
 // Critical problems come first, and a cause precedes its effects.
 [[nodiscard]] std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,

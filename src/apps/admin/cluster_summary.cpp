@@ -118,23 +118,32 @@ StreamState get_stream_state(const std::vector<ServerReply>& replies) {
   return has_active_origin ? StreamState::live : StreamState::unknown;
 }
 
-// Missing reports alone prove no stall: an edge has none for up to 5 s after its first admission.
-bool is_stall_evident(const ServerReply& reply, StreamState stream_state) {
-  const bool lacks_reports = find_metric(reply, "edge_player_delay_p99_seconds") == 0;
-  const bool has_stream =
-      stream_state == StreamState::live && find_metric(reply, "edge_origin_current") > 0;
-  return is_stream_stopped(stream_state) || (lacks_reports && !has_stream);
+void add_viewers(ClusterSummary& summary, const ServerReply& reply, bool has_unreachable_edge) {
+  const ServerStatus& status = *reply.status;
+  const auto get_count = [&](std::string_view name) { return sum_viewer_metric(status, name); };
+  // An edge that answers counts the viewers that have left it until they time out there.
+  double playing_count = get_count("edge_viewers_playing") +
+                         (has_unreachable_edge ? get_count("edge_viewers_arriving") : 0);
+  double starved_count = get_count("edge_viewers_starved");
+  double stalled_count = get_count("edge_viewers_stalled");
+  if (is_stream_stopped(summary.stream_state))
+    stalled_count += std::exchange(playing_count, 0) + std::exchange(starved_count, 0);
+  add_figure(summary.playing_count, playing_count);
+  add_figure(summary.starved_count, starved_count);
+  add_figure(summary.stalled_count, stalled_count);
+  add_figure(summary.waiting_count, get_count("edge_viewers_waiting"));
+  add_figure(summary.cdn_count, get_count("edge_viewers_on_cdn"));
+  for (const ViewerGroupStatus& group : status.viewer_groups) {
+    if (is_widespread(sum_viewer_metric(status, "edge_viewers_stalled", group.stream_name),
+                      count_served_viewers(reply, group.stream_name).value_or(0)))
+      summary.stalled_site_ids.insert(status.name.id);
+  }
+  add_figure(summary.played_chunk_count, find_chunk_count(reply, "played"));
+  add_figure(summary.skipped_chunk_count, find_chunk_count(reply, "skipped"));
 }
 
-void add_edge(ClusterSummary& summary, const ServerReply& reply, bool are_reports_overdue) {
+void add_edge(ClusterSummary& summary, const ServerReply& reply) {
   const ServerStatus& status = *reply.status;
-  const bool is_stalled = are_reports_overdue || is_stall_evident(reply, summary.stream_state);
-  const double stalled_count = is_stalled ? status.get_metric("edge_players_admitted") : 0;
-  if (stalled_count > 0) summary.stalled_site_ids.insert(status.name.id);
-  add_figure(summary.stalled_count, stalled_count);
-  add_figure(summary.playing_count,
-             std::max(0.0, status.get_metric("edge_players_admitted") -
-                               status.get_metric("edge_players_starved") - stalled_count));
   summary.denied_count = std::max(summary.denied_count, find_metric(reply, "edge_clients_denied"));
   const bool is_stopped = is_stream_stopped(summary.stream_state);
   if (!is_stopped) {
@@ -188,8 +197,35 @@ Figure find_delay_p99(const ServerReply& reply) {
   return delay > 0 ? delay : std::nullopt;
 }
 
-ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies,
-                                 const std::set<std::uint32_t>& overdue_site_ids) {
+Figure find_chunk_count(const ServerReply& reply, std::string_view kind) {
+  const Figure count = find_metric(reply, fmt::format("edge_recorded_{}_chunks", kind));
+  // During an upgrade, an edge of 0.4.0 has only the count since its start.
+  return count ? count : find_metric(reply, fmt::format("edge_player_{}_chunks_total", kind));
+}
+
+double sum_viewer_metric(const ServerStatus& status, std::string_view name,
+                         std::optional<std::string_view> stream_name) {
+  double sum = 0;
+  for (const ViewerGroupStatus& group : status.viewer_groups) {
+    if (!stream_name || group.stream_name == stream_name)
+      sum += get_metric_value(group.metrics, name);
+  }
+  return sum;
+}
+
+Figure count_served_viewers(const ServerReply& reply, std::optional<std::string_view> stream_name) {
+  if (!reply.status || reply.status->name.role != Role::edge) return std::nullopt;
+  double count = 0;
+  for (const char* name : {"edge_viewers_playing", "edge_viewers_starved", "edge_viewers_stalled"})
+    count += sum_viewer_metric(*reply.status, name, stream_name);
+  return count;
+}
+
+bool is_widespread(double affected_count, double viewer_count) {
+  return affected_count > 0.02 * viewer_count + std::min(5.0, viewer_count / 2);
+}
+
+ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
   const auto sum_metric = [&](std::string_view name) {
     Figure sum;
     for (const ServerReply& reply : replies) add_figure(sum, find_metric(reply, name));
@@ -197,10 +233,6 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies,
   };
   ClusterSummary summary{
       .stream_state = get_stream_state(replies),
-      .waiting_count = sum_metric("edge_players_waiting"),
-      .starved_count = sum_metric("edge_players_starved"),
-      .played_chunk_count = sum_metric("edge_player_played_chunks_total"),
-      .skipped_chunk_count = sum_metric("edge_player_skipped_chunks_total"),
       .egress_cap = scale_figure(sum_metric("edge_egress_cap_bytes_per_second"), 8),
       .reserve_needed = scale_figure(sum_metric("edge_reserve_bytes_per_second"), 8),
       .fog_node_count = sum_metric("scheduler_fog_nodes"),
@@ -209,11 +241,15 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies,
       .demoted_node_count = sum_metric("scheduler_demoted_nodes"),
       .banned_node_count = sum_metric("scheduler_banned_nodes"),
       .control_notes = collect_control_notes(replies)};
+  const bool has_unreachable_edge = std::ranges::any_of(replies, [](const ServerReply& reply) {
+    return reply.endpoint.name.role == Role::edge && !reply.status;
+  });
   if (summary.stream_state == StreamState::no_input) summary.input_rate = 0;
   for (const ServerReply& reply : replies) {
     if (!reply.status) continue;
     if (reply.status->name.role == Role::edge) {
-      add_edge(summary, reply, overdue_site_ids.contains(reply.status->name.id));
+      add_viewers(summary, reply, has_unreachable_edge);
+      add_edge(summary, reply);
     }
     if (!reply.status->is_active) continue;
     summary.input_rate = std::max<Figure>(summary.input_rate, get_input_rate(*reply.status));
@@ -250,6 +286,7 @@ void to_json(nlohmann::json& json, const ClusterSummary& summary) {
           {"tracks", summary.tracks},
           {"playing", encode_count(summary.playing_count)},
           {"waiting", encode_count(summary.waiting_count)},
+          {"on_cdn", encode_count(summary.cdn_count)},
           {"starved", encode_count(summary.starved_count)},
           {"stalled", encode_count(summary.stalled_count)},
           {"denied", encode_count(summary.denied_count)},

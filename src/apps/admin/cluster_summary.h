@@ -22,6 +22,17 @@ void add_figure(Figure& sum, Figure term);                  // Ignores an unknow
 [[nodiscard]] nlohmann::json encode_figure(Figure figure);  // Unknown is null.
 // In seconds. Unknown if no player has recently reported a played chunk to this edge.
 [[nodiscard]] Figure find_delay_p99(const ServerReply& reply);
+// `kind` is "played" or "skipped". It counts across the edge's restarts.
+[[nodiscard]] Figure find_chunk_count(const ServerReply& reply, std::string_view kind);
+// The sum of a metric over an edge's viewer groups, or over those of one stream.
+[[nodiscard]] double sum_viewer_metric(const ServerStatus& status, std::string_view name,
+                                       std::optional<std::string_view> stream_name = {});
+// The viewers that an edge serves: playing, starved or stalled. Unknown for any other reply.
+[[nodiscard]] Figure count_served_viewers(const ServerReply& reply,
+                                          std::optional<std::string_view> stream_name = {});
+// False for the few viewers with a bad line that each large audience has. The threshold is that of
+// the alert FogrelayViewersSkipChunks.
+[[nodiscard]] bool is_widespread(double affected_count, double viewer_count);
 
 enum class StreamState : std::uint8_t {
   live,
@@ -42,13 +53,15 @@ struct ClusterSummary {
   Figure declared_rate;
   bool is_above_declared_rate = false;
   std::vector<TrackSummary> tracks;  // Empty if no active origin answers.
-  Figure playing_count;              // Admitted, and neither starved nor stalled.
+  // A viewer is in at most one of these five.
+  Figure playing_count;
   Figure waiting_count;
+  Figure cdn_count;  // Outside the rollout, and with a CDN.
   Figure starved_count;
   Figure stalled_count;
-  std::set<std::uint32_t> stalled_site_ids;
+  std::set<std::uint32_t> stalled_site_ids;  // Where more than a few viewers are stalled.
   Figure denied_count;        // At the edge with the most, because a client asks several.
-  Figure played_chunk_count;  // These two count from each edge's start.
+  Figure played_chunk_count;  // These two count across the edges' restarts.
   Figure skipped_chunk_count;
   Figure delay_p99_seconds;  // At the worst edge.
   Figure fog_share;          // Of the stripes that players receive.
@@ -64,9 +77,7 @@ struct ClusterSummary {
   std::vector<std::string> control_notes;
 };
 
-// A caller that keeps a history passes the sites whose playback reports are overdue.
-[[nodiscard]] ClusterSummary summarize_cluster(
-    const std::vector<ServerReply>& replies, const std::set<std::uint32_t>& overdue_site_ids = {});
+[[nodiscard]] ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies);
 void to_json(nlohmann::json& json, const ClusterSummary& summary);
 
 }  // namespace fogrelay::admin

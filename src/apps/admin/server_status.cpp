@@ -130,6 +130,7 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
                                {"client", group.client_name},
                                {"metrics", write_metrics(group.metrics)}});
   }
+  if (status.record_coverage) json["records"] = *status.record_coverage;
   json["controls"].erase("site_list");  // The metric edge_site_list_version stands for it.
   for (const TrackStatus& track : status.tracks) {
     json["tracks"].push_back({{"id", track.id},
@@ -161,6 +162,7 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
     status.revocation_summary = json["revocation_summary"].get<RevocationSummary>();
   }
   status.recent_controls = json.value("recent_controls", std::set<std::string>{});
+  if (json.contains("records")) status.record_coverage = json["records"].get<RecordCoverage>();
   if (json.contains("site_list")) {
     json["site_list"].at("version").get_to(status.site_list_version);
     json["site_list"].at("ids").get_to(status.site_ids);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "apps/admin/record_coverage.h"
 #include "base/node.h"
 #include "base/stream/encoder_status.h"
 #include "control/controls.h"
@@ -92,6 +93,7 @@ struct ServerStatus {
   std::uint32_t site_list_version = 0;
   std::set<std::uint32_t> site_ids;  // Of that list.
   std::vector<ViewerGroupStatus> viewer_groups;
+  std::optional<RecordCoverage> record_coverage;  // Of an edge.
 
   [[nodiscard]] RevocationSummary summarize_revocations() const;
   // Keeps the 100 lowest node ids, and no id of an account.

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "apps/admin/record_gaps.h"
 #include "apps/cli/operator_options.h"
 #include "apps/cli/time_option.h"
 #include "apps/sessions/session_store.h"
@@ -92,22 +93,24 @@ int run_sessions(const SessionsOptions& options) {
                 [](const auto& endpoint) { return endpoint.name.role != Role::edge; });
   const std::time_t now = posix::get_wall_time() / 1s;
   const std::time_t time = options.time_text.empty() ? now : parse_time(options.time_text, now);
+  const sessions::Minute first_minute = time / 60 - options.minute_count;
+  const sessions::Minute last_minute = time / 60 + options.minute_count;
   const json query{{"action", "sessions"},
                    {"account", options.account},
-                   {"first_minute", time / 60 - options.minute_count},
-                   {"last_minute", time / 60 + options.minute_count}};
+                   {"first_minute", first_minute},
+                   {"last_minute", last_minute}};
   json records = json::array();
   const auto add_records = [&](const admin::AdminEndpoint& edge, json edge_records) {
     for (json& record : edge_records) record["edge"] = edge.name.id;
     // An edge's malformed answer must fail here, so that the other edges' records are still shown.
     json merged_records = edge_records;
-    sessions::merge_counts(merged_records);
+    sessions::merge_counts(merged_records, first_minute);
     for (const json& record : merged_records) make_row(record, /*is_json=*/false);
     records.insert(records.end(), edge_records.begin(), edge_records.end());
   };
   const auto failures = admin::send_query(config.endpoints, config.read_control_secret(), query,
                                           admin_request_timeout, add_records);
-  sessions::merge_counts(records);
+  sessions::merge_counts(records, first_minute);
   std::vector<Row> rows;
   for (const json& record : records) rows.push_back(make_row(record, options.is_json));
   std::ranges::stable_sort(rows, {}, &Row::start_time);
@@ -120,7 +123,12 @@ int run_sessions(const SessionsOptions& options) {
   }
   std::fflush(stdout);
   const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
-  return print_failures(failures) + print_unlisted_sites(config, statuses) == 0 ? 0 : 1;
+  const auto gaps = admin::find_record_gaps(
+      statuses, {first_minute * 60, std::min((last_minute + 1) * 60, now)}, now);
+  for (const admin::RecordGap& gap : gaps)
+    fmt::print(stderr, "fogrelay: INCOMPLETE: {}\n", gap.text);
+  return print_failures(failures) + print_unlisted_sites(config, statuses) + gaps.size() == 0 ? 0
+                                                                                              : 1;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "apps/admin/cluster_problems.h"
 #include "apps/admin/match_summary.h"
+#include "apps/admin/record_gaps.h"
 #include "apps/cli/operator_options.h"
 
 namespace fogrelay::cli {
@@ -30,7 +31,8 @@ std::string describe_load(const admin::ServerReply& reply) {
     }
     return fmt::format(
         "{:.0f} admitted, {:.0f} waiting, {:.0f} feeds, {:.1f} of {:.1f} Mbps spare, delay {} ms",
-        status.get_metric("edge_players_admitted"), status.get_metric("edge_players_waiting"),
+        status.get_metric("edge_players_admitted"),
+        admin::sum_viewer_metric(status, "edge_viewers_waiting"),
         status.get_metric("edge_fog_feeds"),
         status.get_metric("edge_spare_bytes_per_second") * admin::mbps_per_byte_rate,
         status.get_metric("edge_egress_cap_bytes_per_second") * admin::mbps_per_byte_rate,
@@ -73,6 +75,9 @@ nlohmann::json describe_cluster(const std::vector<admin::ServerReply>& replies) 
     unknown_keys.push_back(key);
   }
   totals["unknown"] = unknown_keys;
+  totals["incomplete"] = nlohmann::json::array();
+  for (const admin::RecordGap& gap : admin::find_recent_record_gaps(replies))
+    totals["incomplete"].push_back(gap.text);
   nlohmann::json servers = nlohmann::json::array();
   for (const admin::ServerReply& reply : replies) {
     nlohmann::json server =
@@ -98,16 +103,19 @@ void print_status(const std::vector<admin::ServerReply>& replies) {
     fmt::print("Track     {}\n", admin::describe_track(track));
   }
   fmt::print("{}", admin::format_match_summary(admin::summarize_matches(replies)));
-  fmt::print("Viewers   {} playing, {} waiting, {} starved, {} stalled\n",
+  fmt::print("Viewers   {} playing, {} waiting, {} starved, {} stalled{}\n",
              format_figure(summary.playing_count), format_figure(summary.waiting_count),
-             format_figure(summary.starved_count), format_figure(summary.stalled_count));
+             format_figure(summary.starved_count), format_figure(summary.stalled_count),
+             summary.cdn_count > 0 ? ", " + format_figure(summary.cdn_count) + " on the CDN" : "");
   if (summary.denied_count > 0) {
     fmt::print("Refused   {} or more clients\n", format_figure(summary.denied_count));
   }
   fmt::print("Delay     {} ms at p99 on the worst edge\n",
              format_figure(summary.delay_p99_seconds, 1000));
-  fmt::print("Chunks    {} played, {} skipped, since each edge's last start\n",
+  fmt::print("Chunks    {} played, {} skipped, across the edges' restarts\n",
              format_figure(summary.played_chunk_count), format_figure(summary.skipped_chunk_count));
+  for (const admin::RecordGap& gap : admin::find_recent_record_gaps(replies))
+    fmt::print("          INCOMPLETE: {}\n", gap.text);
   fmt::print("Fog       {} {} nodes ({} demoted, {} banned)\n",
              summary.fog_share ? format_figure(summary.fog_share, 100) + "% of stripes, from"
                                : "no playback reported;",

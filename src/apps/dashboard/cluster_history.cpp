@@ -1,7 +1,11 @@
 #include "apps/dashboard/cluster_history.h"
 
 #include <map>
+#include <ranges>
 #include <span>
+
+#include "apps/admin/match_summary.h"
+#include "apps/admin/record_gaps.h"
 
 namespace fogrelay::dashboard {
 namespace {
@@ -42,8 +46,7 @@ json describe_server(const admin::ServerReply& reply, const ServerHistory& histo
   } else if (role == Role::edge) {
     set_figure("admitted", admin::find_metric(reply, "edge_players_admitted"));
     set_figure("delay_p99_ms", admin::find_delay_p99(reply), 1000);
-    set_figure("skipped_chunks",
-               reply.status ? history.get_total(skipped_chunks) : admin::Figure{});
+    set_figure("skipped_chunks", reply.status ? history.get_skipped_count() : admin::Figure{});
     set_figure("repairs_per_s", history.get_rate(repair_stripes));
     set_figure("sent_mbps", history.get_rate(sent_bytes), admin::mbps_per_byte_rate);
     set_figure("cap_mbps", admin::find_metric(reply, "edge_egress_cap_bytes_per_second"),
@@ -67,7 +70,7 @@ json ClusterHistory::create_sample(TimePoint now, const admin::ClusterSummary& s
   sample["time_s"] = to_seconds(now.time_since_epoch());
   if (summary.skipped_chunk_count) {
     double skipped_count = 0;
-    for (const ServerHistory& edge : edges) skipped_count += edge.get_total(skipped_chunks);
+    for (const ServerHistory& edge : edges) skipped_count += edge.get_skipped_count().value_or(0);
     sample["skipped_chunks"] = skipped_count;
   }
   sample["skips_per_s"] = admin::encode_figure(sum_rates(edges, skipped_chunks));
@@ -86,20 +89,61 @@ admin::ProblemSeverity ClusterHistory::update_skip_severity(
              : admin::ProblemSeverity::warning;
 }
 
+double ClusterHistory::count_lost_fog_nodes(TimePoint now,
+                                            const std::vector<admin::ServerReply>& replies,
+                                            const admin::ClusterSummary& summary) {
+  constexpr Duration window_duration = 30s;
+  constexpr double max_churn_fraction = 0.03;
+  const admin::MatchSummary matches = admin::summarize_matches(replies);
+  // Nodes move between schedulers while one fails, and leave them when the fleet idles.
+  if (matches.idle_scheduler_count > 0 ||
+      std::ranges::any_of(replies, [](const admin::ServerReply& reply) {
+        return reply.endpoint.name.role == Role::scheduler &&
+               admin::get_health(reply) != admin::Health::ready;
+      })) {
+    fog_node_counts_.clear();
+    return 0;
+  }
+  const double count =
+      fog_node_counts_.emplace_back(now, summary.fog_node_count.value_or(0)).second;
+  while (fog_node_counts_.front().first < now - window_duration) fog_node_counts_.pop_front();
+  const double max_count = std::ranges::max(fog_node_counts_ | std::views::values);
+  return max_count - count > max_churn_fraction * max_count ? max_count - count : 0;
+}
+
+// An edge that has failed or is draining no longer has the viewers that this has affected.
+void ClusterHistory::add_viewer_counts(const admin::ClusterSummary& summary,
+                                       const std::map<ServerName, admin::Figure>& previous_counts) {
+  // The edges may fail in successive polls, before their viewers have moved.
+  admin::Figure viewer_count = summary.playing_count;
+  admin::add_figure(viewer_count, summary.starved_count);
+  admin::add_figure(viewer_count, summary.stalled_count);
+  if (viewer_count) {
+    viewer_counts_.push_back(*viewer_count);
+    if (viewer_counts_.size() > 3) viewer_counts_.pop_front();
+  }
+  for (admin::Problem& problem : problems_) {
+    for (auto& [name, count] : problem.servers) count = std::max(count, previous_counts.at(name));
+    if (!viewer_count && !viewer_counts_.empty() && problem.topic == "servers" &&
+        problem.severity == admin::ProblemSeverity::critical)
+      problem.viewer_count = std::ranges::max(viewer_counts_);
+  }
+}
+
 json ClusterHistory::add_replies(TimePoint now, const std::vector<admin::ServerReply>& replies) {
   json origins = json::array();
   std::map<std::uint32_t, json> sites;
   std::set<std::uint32_t> skipping_site_ids;
-  std::set<std::uint32_t> overdue_site_ids;
+  std::map<ServerName, admin::Figure> previous_viewer_counts;
   std::map<Role, std::size_t> server_counts;
   for (const admin::ServerReply& reply : replies) {
     const auto [role, id] = reply.endpoint.name;
     const std::size_t index = server_counts[role]++;
     if (index == servers_[role].size()) servers_[role].emplace_back();
     ServerHistory& history = servers_[role][index];
+    previous_viewer_counts[reply.endpoint.name] = history.get_viewer_count();
     history.add_reply(now, reply);
     if (history.get_window_increase(skipped_chunks) > 0) skipping_site_ids.insert(id);
-    if (history.are_reports_overdue()) overdue_site_ids.insert(id);
     if (role == Role::origin) {
       origins.push_back(describe_server(reply, history));
     } else if (role != Role::packager) {
@@ -107,18 +151,30 @@ json ClusterHistory::add_replies(TimePoint now, const std::vector<admin::ServerR
     }
   }
 
-  const admin::ClusterSummary summary = admin::summarize_cluster(replies, overdue_site_ids);
+  const admin::ClusterSummary summary = admin::summarize_cluster(replies);
   samples_.push_back(create_sample(now, summary));
+  const double lost_node_count = count_lost_fog_nodes(now, replies, summary);
+  samples_.back()["lost_fog_nodes"] = lost_node_count;
   if (samples_.size() > max_sample_count) samples_.pop_front();
 
   problems_ =
       admin::find_problems(replies, summary, skipping_site_ids, update_skip_severity(now, replies));
+  add_viewer_counts(summary, previous_viewer_counts);
   json document{{"samples", samples_},
                 {"problems", problems_},
                 {"controls", summary.control_notes},
                 {"tracks", summary.tracks},
                 {"origins", std::move(origins)},
+                {"incomplete", json::array()},
                 {"sites", json::array()}};
+  for (const admin::RecordGap& gap : admin::find_recent_record_gaps(replies))
+    document["incomplete"].push_back(gap.text);
+  // The page shows it in the panel of the fog nodes, because nobody has to act on it.
+  if (lost_node_count > 0) {
+    problems_.push_back({.severity = admin::ProblemSeverity::warning,
+                         .topic = "fog",
+                         .title = "Fog nodes were lost"});
+  }
   for (auto& [id, site] : sites) document["sites"].push_back(std::move(site));
   return document;
 }

@@ -62,6 +62,7 @@ DashboardServer::DashboardServer(DashboardConfig config, DemoAudience* demo)
     std::condition_variable_any condition;
     const auto is_stopped = [&] { return stop_token.stop_requested(); };
     while (!condition.wait_for(lock, stop_token, poll_interval, is_stopped)) update_document();
+    store_history(match_history_.create_document().dump());
   }};
 }
 

@@ -7,6 +7,9 @@
 
 namespace fogrelay::dashboard {
 
+// The --state-dir of fogrelay-dashboard.service.
+inline constexpr std::string_view packaged_state_directory = "/var/lib/fogrelay-dashboard";
+
 [[nodiscard]] std::filesystem::path get_history_path(const std::filesystem::path& state_directory);
 // Throws std::runtime_error, naming the file, if it is unreadable or invalid.
 [[nodiscard]] MatchHistory read_history_file(const std::filesystem::path& path);

@@ -1,5 +1,7 @@
 #include "apps/dashboard/match_history.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -34,6 +36,17 @@ admin::Figure read_figure(const json& object, const char* key) {
   return value.is_null() ? admin::Figure{} : value.get<double>();
 }
 
+// Such as "Servers are not ready: edge 2, scheduler 2".
+std::string describe_servers(const std::string& kind, const std::set<ServerName>& names) {
+  constexpr std::size_t max_listed_count = 6;
+  std::vector<std::string> texts;
+  for (const ServerName name : names | std::views::take(max_listed_count))
+    texts.push_back(format_server_name(name));
+  if (names.size() > texts.size())
+    texts.push_back(fmt::format("{} more", names.size() - texts.size()));
+  return fmt::format("{}: {}", kind, fmt::join(texts, ", "));
+}
+
 }  // namespace
 
 MatchHistory::MatchHistory(const json& document) {
@@ -59,7 +72,9 @@ MatchHistory::MatchHistory(const json& document) {
 bool MatchHistory::add_poll(double time_s, const json& sample,
                             const std::vector<admin::Problem>& problems) {
   bool has_changed = add_sample(time_s, sample) || !poll_time_s_;
-  for (const admin::Problem& problem : problems) has_changed |= add_problem(time_s, problem);
+  for (const admin::Problem& problem : problems)
+    has_changed |= problem.servers.empty() ? add_problem(time_s, problem)
+                                           : add_server_problem(time_s, problem);
   for (Incident& incident : incidents_) {
     if (incident.end_time_s || incident.last_time_s != poll_time_s_) continue;
     incident.end_time_s = std::max(time_s, incident.last_time_s);
@@ -84,12 +99,55 @@ bool MatchHistory::add_sample(double time_s, const json& sample) {
   return is_new;
 }
 
+bool MatchHistory::may_continue(double time_s, const Incident& incident) const {
+  return time_s >= incident.last_time_s && (incident.last_time_s == poll_time_s_ ||
+                                            time_s - incident.last_time_s <= max_incident_pause_s);
+}
+
+// The servers that fail together have one incident.
+bool MatchHistory::add_server_problem(double time_s, const admin::Problem& problem) {
+  std::map<ServerName, admin::Figure> new_servers = problem.servers;
+  bool has_changed = false;
+  Incident* recent_incident = nullptr;
+  for (Incident& incident : incidents_) {
+    const auto has_failed = [&](ServerName name) { return new_servers.contains(name); };
+    if (incident.kind != problem.get_kind() || !may_continue(time_s, incident) ||
+        std::ranges::none_of(incident.servers, has_failed))
+      continue;
+    std::erase_if(incident.servers, std::not_fn(has_failed));
+    for (const ServerName name : incident.servers) new_servers.erase(name);
+    incident.last_time_s = time_s;
+    has_changed |= std::exchange(incident.end_time_s, std::nullopt).has_value();
+    if (time_s - incident.start_time_s <= max_incident_pause_s) recent_incident = &incident;
+  }
+  if (new_servers.empty()) return has_changed;
+  Incident& incident =
+      recent_incident != nullptr
+          ? *recent_incident
+          : incidents_.emplace_back(
+                Incident{.kind = problem.get_kind(),
+                         .is_critical = problem.severity == admin::ProblemSeverity::critical,
+                         .start_time_s = time_s,
+                         .last_time_s = time_s});
+  // Later counts would include the viewers that have moved among these servers.
+  for (const auto& [name, viewer_count] : new_servers) {
+    incident.servers.insert(name);
+    if (name.role == Role::edge || name.role == Role::scheduler) incident.site_ids.insert(name.id);
+    admin::add_figure(incident.max_viewer_count, viewer_count);
+  }
+  incident.first_title = incident.servers.size() == problem.servers.size()
+                             ? problem.title
+                             : describe_servers(incident.kind, incident.servers);
+  return true;
+}
+
 bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
-  const auto latest = std::ranges::find(incidents_.rbegin(), incidents_.rend(), problem.get_kind(),
-                                        &Incident::kind);
-  const bool continues =
-      latest != incidents_.rend() && time_s >= latest->last_time_s &&
-      (latest->last_time_s == poll_time_s_ || time_s - latest->last_time_s <= max_incident_pause_s);
+  const bool is_critical = problem.severity == admin::ProblemSeverity::critical;
+  const auto latest =
+      std::find_if(incidents_.rbegin(), incidents_.rend(), [&](const Incident& incident) {
+        return incident.kind == problem.get_kind() && incident.is_critical == is_critical;
+      });
+  const bool continues = latest != incidents_.rend() && may_continue(time_s, *latest);
   const double earliest_time_s =
       latest == incidents_.rend()
           ? time_s - retention_s
@@ -98,6 +156,7 @@ bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
       continues ? *latest
                 : incidents_.emplace_back(Incident{.kind = problem.get_kind(),
                                                    .first_title = problem.title,
+                                                   .is_critical = is_critical,
                                                    .start_time_s = time_s,
                                                    .earliest_start_time_s = earliest_time_s});
   const bool has_new_start = problem.elapsed_s > 0 && incident.earliest_start_time_s;
@@ -108,7 +167,6 @@ bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
   }
   const bool has_resumed = std::exchange(incident.end_time_s, std::nullopt).has_value();
   incident.last_time_s = time_s;
-  incident.is_critical |= problem.severity == admin::ProblemSeverity::critical;
   incident.site_ids.insert(problem.site_ids.begin(), problem.site_ids.end());
   incident.max_viewer_count = std::max(incident.max_viewer_count, problem.viewer_count);
   return !continues || has_resumed || has_new_start;

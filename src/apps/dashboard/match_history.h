@@ -9,12 +9,12 @@
 
 namespace fogrelay::dashboard {
 
-// One period in which polls have found the same kind of problem. Times are seconds since the Unix
-// epoch.
+// One period in which polls have found the same kind of problem, with the same severity, at the
+// same servers if it names any. Times are seconds since the Unix epoch.
 struct Incident {
   std::string kind;
   std::string first_title;
-  bool is_critical = false;  // At any time.
+  bool is_critical = false;
   double start_time_s = 0;
   double last_time_s = 0;  // Of the last poll that found it.
   // Of the next poll. Unset while the problem lasts, and if no dashboard saw its end.
@@ -23,6 +23,7 @@ struct Incident {
   admin::Figure max_viewer_count;
   // Set until Problem::elapsed_s has corrected the start: the end of the kind's previous incident.
   std::optional<double> earliest_start_time_s;
+  std::set<ServerName> servers;  // Those of Problem::servers that have not recovered. Not stored.
 };
 
 class MatchHistory {
@@ -48,6 +49,8 @@ class MatchHistory {
  private:
   bool add_sample(double time_s, const nlohmann::json& sample);
   bool add_problem(double time_s, const admin::Problem& problem);
+  bool add_server_problem(double time_s, const admin::Problem& problem);
+  [[nodiscard]] bool may_continue(double time_s, const Incident& incident) const;
   void remove_old_entries(double time_s);
 
   std::deque<nlohmann::json> samples_;  // Each has the worst values of its interval.

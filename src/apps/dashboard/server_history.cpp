@@ -13,12 +13,9 @@ constexpr std::array<std::string_view, 5> metric_names{
 
 void ServerHistory::add_reply(TimePoint now, const admin::ServerReply& reply) {
   is_reachable_ = reply.status.has_value();
-  const bool awaits_reports =
-      admin::find_metric(reply, "edge_players_admitted") > 0 && !admin::find_delay_p99(reply);
-  report_deadline_ = awaits_reports
-                         ? std::optional{report_deadline_.value_or(now + window_duration)}
-                         : std::nullopt;
   if (!is_reachable_) return;
+  skipped_count_ = admin::find_chunk_count(reply, "skipped");
+  viewer_count_ = admin::count_served_viewers(reply);
   Counters values{};
   std::ranges::transform(metric_names, values.begin(),
                          [&](std::string_view name) { return reply.status->get_metric(name); });
@@ -40,14 +37,6 @@ void ServerHistory::add_reply(TimePoint now, const admin::ServerReply& reply) {
 
 std::optional<TimePoint> ServerHistory::get_answer_time() const {
   return readings_.empty() ? std::nullopt : std::optional{readings_.back().time};
-}
-
-bool ServerHistory::are_reports_overdue() const {
-  return report_deadline_ && get_answer_time() >= report_deadline_;
-}
-
-double ServerHistory::get_total(ServerCounter counter) const {
-  return readings_.empty() ? 0 : get_increase(counter, {});
 }
 
 admin::Figure ServerHistory::get_rate(ServerCounter counter) const {

@@ -23,10 +23,9 @@ class ServerHistory {
   void add_reply(TimePoint now, const admin::ServerReply& reply);  // `now` must increase.
 
   [[nodiscard]] std::optional<TimePoint> get_answer_time() const;
-  // Whether an edge has had admitted players but no playback report for the whole window.
-  [[nodiscard]] bool are_reports_overdue() const;
-  // Does not fall when the server fails or restarts.
-  [[nodiscard]] double get_total(ServerCounter counter) const;
+  // These two are as of an edge's last answer.
+  [[nodiscard]] admin::Figure get_skipped_count() const { return skipped_count_; }
+  [[nodiscard]] admin::Figure get_viewer_count() const { return viewer_count_; }
   // These two are unknown unless the server answered the last poll and an earlier one.
   [[nodiscard]] admin::Figure get_rate(
       ServerCounter counter) const;  // Per second, since that poll.
@@ -42,7 +41,8 @@ class ServerHistory {
 
   bool is_reachable_ = false;
   double uptime_seconds_ = 0;
-  std::optional<TimePoint> report_deadline_;  // Set while admitted players report no playback.
+  admin::Figure skipped_count_;
+  admin::Figure viewer_count_;
   Counters reported_values_{};
   std::deque<Reading> readings_;  // Those in the window, and at least the last two.
 };

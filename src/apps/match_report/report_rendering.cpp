@@ -1,6 +1,8 @@
 // Renders a match's report for a terminal, and as one HTML page without a script.
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "apps/match_report/match_report.h"
 #include "testing/checker/report_plot.h"
 
@@ -10,8 +12,7 @@ namespace {
 using checker::escape_html;
 using checker::Json;
 
-// A dashboard that restarts misses a few polls.
-constexpr double min_complete_coverage = 0.95;
+constexpr std::size_t max_listed_site_count = 20;
 
 double get_number(const Json& object, const char* key) { return object[key].get<double>(); }
 
@@ -30,6 +31,8 @@ std::string format_incident(const Json& incident) {
       "{} for {}{:.0f} s, {}: {}", incident["start"].get<std::string>(),
       incident["has_ended"] == true ? "" : "at least ", get_number(incident, "duration_s"),
       incident["severity"].get<std::string>(), incident["text"].get<std::string>());
+  if (incident["sites"].size() > 1 && incident["sites"].size() <= max_listed_site_count)
+    text += fmt::format("; in all, at the sites {}", incident["sites"].dump());
   if (!incident["viewers"].is_null())
     text += fmt::format(" (up to {:.0f} viewers)", get_number(incident, "viewers"));
   return text;
@@ -53,14 +56,15 @@ std::string render_figures(const Json& report) {
       get_number(totals, "mean_bitrate_kbps"), format_quantiles(totals["delay_ms"]),
       format_quantiles(totals["wait_ms"]), totals["skipped_chunks"].dump(),
       totals["played_chunks"].dump(), totals["viewers_with_skips"].dump(), format_shares(totals));
-  if (!report["missing_sites"].empty())
-    text += fmt::format("  INCOMPLETE: the edges of the sites {} did not answer\n",
-                        report["missing_sites"].dump());
-  if (const double coverage = get_number(report, "incident_coverage");
-      coverage < min_complete_coverage) {
+  for (const Json& omission : report["incomplete"])
+    text += fmt::format("  INCOMPLETE: {}\n", omission.get<std::string>());
+  if (report.contains("absent_history")) {
+    text += fmt::format("  Incidents may be missing: the dashboard's history {} does not exist\n",
+                        report["absent_history"].get<std::string>());
+  } else if (const double coverage = get_number(report, "incident_coverage"); coverage < 1) {
     text += fmt::format(
         "  Incidents may be missing: the dashboard's history covers {:.0f}% of this period\n",
-        100 * coverage);
+        std::floor(100 * coverage));
   }
   return text;
 }

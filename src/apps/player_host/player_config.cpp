@@ -45,6 +45,7 @@ PlayerFile read_player_config(const config_file::ConfigTable& table) {
   config.resolve_address = posix::create_address_resolver(
       file.bind_address, posix::start_lookup_thread, file.input_silence);
   file.cdn_routes = read_cdn_routes(table);
+  config.has_cdn = !file.cdn_routes.empty();
   file.cdn_ca_path = table.find_path("cdn_ca_file");
   if (const auto timeout_ms = table.find_integer("cdn_timeout_ms", 500, 20'000))
     file.cdn_timeout = std::chrono::milliseconds{*timeout_ms};

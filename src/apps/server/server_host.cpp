@@ -113,6 +113,9 @@ class ServerHost {
         options_.state_directory,
         role,
         loop_};
+    loop_.add_periodic_task(1s, [&replica, observe_sites = target.observe_sites](TimePoint) {
+      if (!replica.is_catching_up()) observe_sites(replica.get_replica().get_site_ids());
+    });
     admin_config.replica = &replica;
     std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {
@@ -314,7 +317,8 @@ void run_edge(EdgeFile file) {
   records.extend_target(target);
   host.run_role(
       *edge, file.config, file.config.origins, std::move(target),
-      {.queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}}});
+      {.queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}},
+       .slow_actions = {"sessions", "viewers"}});
 }
 
 void run_scheduler(SchedulerFile file) {

@@ -5,12 +5,35 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/server/periodic_thread.h"
+#include "base/map_lookup.h"
+#include "transport/playback_counts.h"
 
 namespace fogrelay::server {
 namespace {
 
+using enum sessions::ViewerState;
+
+// A crash loses the counts that the edge has accepted and not yet written: in a small audience
+// none, and in a large one those of this interval.
+constexpr Duration flush_interval = 50ms;
+constexpr double max_flush_burst_count = 100;
+constexpr Duration state_interval = 10s;  // Below admin::max_power_loss_duration_s.
+
+std::int64_t get_time_s() { return posix::get_wall_time() / 1s; }
+
+// Logs the first of successive failures.
+void try_write(bool& has_failed, const auto& write) {
+  try {
+    write();
+    has_failed = false;
+  } catch (const std::exception& error) {
+    if (!std::exchange(has_failed, true))
+      spdlog::error("{}; the last hour's viewer totals stay in memory", error.what());
+  }
+}
+
 std::int64_t get_interval_start_s() {
-  return posix::get_wall_time() / 1s / sessions::viewer_interval_s * sessions::viewer_interval_s;
+  return get_time_s() / sessions::viewer_interval_s * sessions::viewer_interval_s;
 }
 
 admin::Metrics create_metrics(const sessions::GroupFigures& figures) {
@@ -21,22 +44,30 @@ admin::Metrics create_metrics(const sessions::GroupFigures& figures) {
     sink.add_metric(name, help, static_cast<double>(time_ms) / 1e3);
   };
   sink.add_count("edge_viewers_playing", "Admitted viewers that have all their stripes.",
-                 figures.playing_count);
+                 figures.get_viewer_count(playing));
   sink.add_count("edge_viewers_starved", "Admitted viewers that were refused stripes they lack.",
-                 figures.starved_count);
+                 figures.get_viewer_count(starved));
   sink.add_count("edge_viewers_stalled",
-                 "Admitted viewers whose edge has had no new chunk for 2 s.",
-                 figures.stalled_count);
-  sink.add_metric(
-      "edge_viewer_stall_seconds", "The age of the stalled viewers' newest chunk, or 0.",
-      figures.stalled_count > 0 ? to_seconds(posix::get_monotonic_time() - figures.chunk_time) : 0);
-  sink.add_count("edge_viewers_waiting", "Viewers that wait for admission.", figures.waiting_count);
+                 "Admitted viewers whose edge has had no new chunk for 2 s, or that play nothing.",
+                 figures.get_viewer_count(stalled));
+  sink.add_metric("edge_viewer_stall_seconds",
+                  "The age of the stalled viewers' newest chunk, or 0.",
+                  figures.get_viewer_count(stalled) > 0
+                      ? to_seconds(posix::get_monotonic_time() - figures.chunk_time)
+                      : 0);
+  sink.add_count("edge_viewers_waiting", "Viewers that wait for admission.",
+                 figures.get_viewer_count(waiting));
+  sink.add_count("edge_viewers_on_cdn", "Viewers outside the rollout that have a CDN.",
+                 figures.get_viewer_count(on_cdn));
+  sink.add_count("edge_viewers_arriving",
+                 "Admitted viewers that their previous edge may still count.",
+                 figures.get_viewer_count(arriving));
   sink.add_count("edge_viewer_starts_total", "Admissions that players have confirmed.",
                  totals.start_count);
   sink.add_count("edge_viewer_played_chunks_total", "Chunks that players report as played.",
-                 totals.played_count);
+                 figures.max_played_count);
   sink.add_count("edge_viewer_skipped_chunks_total", "Chunks that players report as skipped.",
-                 totals.skipped_count);
+                 figures.max_skipped_count);
   sink.add_count("edge_viewer_stream_bits_total", "Playing time times the rendition's mean rate.",
                  totals.bit_count);
   add_seconds("edge_viewer_playing_seconds_total", "Time of playing viewers.", totals.playing_ms);
@@ -54,34 +85,62 @@ ViewerService::ViewerService(EdgeFile& file, posix::EventLoop& loop)
       prefix_table_(prefix_file_ ? prefix_file_->get_table() : nullptr),
       meter_(std::bind_front(&ViewerService::find_isp, this)),
       interval_start_s_(get_interval_start_s()),
-      log_(file.host.state_directory / "viewers", file.session_limits.retention),
-      thread_(start_periodic_thread(1s, [this] {
-        write_log();
-        poll_prefix_file();
-      })) {
+      flush_limit_(1 / to_seconds(flush_interval), max_flush_burst_count),
+      directory_(file.host.state_directory / "viewers"),
+      log_(directory_, file.session_limits.retention),
+      state_(read_viewer_state(directory_, get_time_s())) {
+  state_.coverage.retention_s = file.session_limits.retention / 1s;
+  state_.counts = log_.read_journal(state_.counts);
   file.config.observe_player = [this, observe = file.config.observe_player](
                                    TimePoint now, const edge::PlayerSample& sample) {
     observe(now, sample);
     meter_.add_sample(now, sample);
+    if (flush_limit_.try_consume_tokens(now, 1)) flush_totals();
   };
-  loop.add_periodic_task(1s, [this](TimePoint now) { meter_.advance_time(now); });
-  // An interval that ended late would make the next one look short of viewers.
-  loop.add_periodic_task(50ms, [this](TimePoint now) {
-    if (get_interval_start_s() != interval_start_s_) end_interval(now);
+  loop.add_periodic_task(viewer_expiry_interval,
+                         std::bind_front(&ViewerService::advance_time, this));
+  loop.add_periodic_task(flush_interval, [this](TimePoint now) {
+    // An interval that ended late would make the next one look short of viewers.
+    const std::int64_t start_time_s = get_interval_start_s();
+    if (start_time_s == interval_start_s_) return flush_totals();
+    advance_time(now);
+    interval_start_s_ = start_time_s;
+    log_.end_interval();
+  });
+  write_thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      write_log();
+      log_.wait_for_additions(stop_token);
+    }
+  }};
+  sync_thread_ = start_periodic_thread(1s, [this] {
+    sync_files(/*is_stopping=*/false);
+    poll_prefix_file();
   });
 }
 
 ViewerService::~ViewerService() {
-  thread_ = {};
-  end_interval(posix::get_monotonic_time());
+  write_thread_ = {};
+  sync_thread_ = {};
+  advance_time(posix::get_monotonic_time());
+  log_.end_interval();
   write_log();
+  sync_files(/*is_stopping=*/true);
 }
 
 void ViewerService::extend_target(admin::AdminTarget& target) {
   target.collect_role_status = [this, collect_others =
                                           target.collect_role_status](admin::ServerStatus& status) {
     collect_others(status);
-    collect_groups(status);
+    collect_status(status);
+  };
+  target.apply_controls = [this, apply_others = target.apply_controls](const Controls& controls) {
+    apply_others(controls);
+    follow_matches(controls);
+  };
+  target.observe_sites = [this](const std::set<std::uint32_t>& site_ids) {
+    const std::lock_guard lock{mutex_};
+    state_.update_sites(get_time_s(), site_ids);
   };
   target.documents["/viewers"] = std::bind_front(&ViewerService::answer_query, this);
 }
@@ -91,20 +150,54 @@ std::string_view ViewerService::find_isp(const Address& address) const {
                        : "";
 }
 
-void ViewerService::end_interval(TimePoint now) {
-  meter_.advance_time(now);
-  std::map<sessions::ViewerGroup, sessions::ViewerTotals> increases;
-  for (const auto& [group, figures] : meter_.get_groups()) {
-    sessions::ViewerTotals& logged_totals = logged_totals_[group];
-    if (logged_totals == figures.totals) continue;
-    increases.emplace(group, figures.totals).first->second.add_totals(logged_totals, -1);
-    logged_totals = figures.totals;
+void ViewerService::flush_totals() {
+  sessions::ViewerGroupTotals increases = meter_.take_increases();
+  if (increases.empty()) return;
+  const TimePoint now = posix::get_monotonic_time();
+  const std::lock_guard lock{mutex_};
+  activity_time_ = now;
+  for (const auto& [group, totals] : increases) {
+    state_.counts.played_count += totals.played_count;
+    state_.counts.skipped_count += totals.skipped_count;
   }
-  log_.add_interval(std::exchange(interval_start_s_, get_interval_start_s()), increases);
+  if (const TimePoint time = meter_.get_first_admission_time(); time <= now) {
+    const std::int64_t time_s =
+        std::max<std::int64_t>((posix::get_wall_time() - (now - time)) / 1s, 0);
+    std::optional<std::int64_t>& first_time_s = state_.coverage.first_viewer_time_s;
+    first_time_s = std::min(first_time_s.value_or(time_s), time_s);
+  }
+  log_.add_totals(interval_start_s_, std::move(increases));
+}
+
+void ViewerService::advance_time(TimePoint now) {
+  meter_.advance_time(now);
+  flush_totals();
+}
+
+void ViewerService::follow_matches(const Controls& controls) {
+  const TimePoint now = posix::get_monotonic_time();
+  for (const auto& [name, time] : controls.match_start_times) {
+    if (std::exchange(match_start_times_[name], time) == time) continue;
+    const Duration age = posix::get_wall_time() - time;
+    meter_.set_match_start(name, now - std::max(age, Duration{}));
+    // An edge that learns of the start later may have counted viewers of the new match.
+    if (age > sessions::viewer_interval_s * 1s) continue;
+    advance_time(now);
+    log_.end_interval(time / 1s);
+  }
+  const std::lock_guard lock{mutex_};
+  std::map<std::string, std::int64_t>& end_times_s = state_.coverage.match_end_times_s;
+  std::erase_if(end_times_s, [&](const auto& entry) {
+    const Duration* start_time = find_value(controls.match_start_times, entry.first);
+    return !controls.matches.has_ended(entry.first) ||
+           (start_time != nullptr && *start_time / 1s >= entry.second);
+  });
+  for (const std::string& name : controls.matches.list_ended_streams())
+    end_times_s.try_emplace(name, get_time_s() + 1);
 }
 
 std::string ViewerService::answer_query(const std::map<std::string, std::string>& query) {
-  loop_.call([this](TimePoint now) { end_interval(now); });
+  loop_.call(std::bind_front(&ViewerService::advance_time, this));
   return nlohmann::json(log_.read_summary({.stream_name = query.at("stream"),
                                            .start_time_s = std::stoll(query.at("start_time_s")),
                                            .end_time_s = std::stoll(query.at("end_time_s")),
@@ -113,30 +206,61 @@ std::string ViewerService::answer_query(const std::map<std::string, std::string>
       .dump();
 }
 
-void ViewerService::collect_groups(admin::ServerStatus& status) const {
+void ViewerService::collect_status(admin::ServerStatus& status) {
+  flush_totals();
   std::map<std::pair<std::string, std::string>, sessions::GroupFigures> sums;
+  sessions::ChunkCounts counts;
   for (const auto& [group, figures] : meter_.get_groups()) {
-    if (group.stream_name.empty()) continue;  // No catalog had named the stream yet.
     sessions::GroupFigures& sum = sums[{group.stream_name, std::string{group.get_client_name()}}];
     sum.totals.add_totals(figures.totals);
-    sum.playing_count += figures.playing_count;
-    sum.starved_count += figures.starved_count;
-    sum.stalled_count += figures.stalled_count;
+    sum.max_played_count += figures.max_played_count;
+    sum.max_skipped_count += figures.max_skipped_count;
+    std::ranges::transform(sum.viewer_counts, figures.viewer_counts, sum.viewer_counts.begin(),
+                           std::plus{});
     sum.chunk_time = std::max(sum.chunk_time, figures.chunk_time);
-    sum.waiting_count += figures.waiting_count;
+    counts.played_count += figures.max_played_count;
+    counts.skipped_count += figures.max_skipped_count;
   }
-  for (const auto& [names, figures] : sums)
+  for (const auto& [names, figures] : sums) {
+    // A player may wait before a catalog has named its stream.
+    if (names.first.empty() && figures.viewer_counts == decltype(figures.viewer_counts){}) continue;
     status.viewer_groups.push_back({names.first, names.second, create_metrics(figures)});
+  }
+  admin::MetricCollector sink{status.metrics};
+  sink.add_count("edge_player_played_chunks_total", "Chunks that players report as played.",
+                 counts.played_count);
+  sink.add_count("edge_player_skipped_chunks_total", "Chunks that players report as skipped.",
+                 counts.skipped_count);
+  const std::lock_guard lock{mutex_};
+  sink.add_count("edge_recorded_played_chunks", "Played chunks, across the edge's restarts.",
+                 state_.counts.played_count);
+  sink.add_count("edge_recorded_skipped_chunks", "Skipped chunks, across the edge's restarts.",
+                 state_.counts.skipped_count);
+  status.record_coverage = state_.coverage;
 }
 
 void ViewerService::write_log() {
-  try {
-    log_.write_intervals();
-    has_write_failed_ = false;
-  } catch (const std::exception& error) {
-    if (!std::exchange(has_write_failed_, true))
-      spdlog::error("{}; the last hour's viewer totals stay in memory", error.what());
-  }
+  try_write(has_write_failed_, [this] { log_.write_additions(); });
+}
+
+void ViewerService::sync_files(bool is_stopping) {
+  const TimePoint now = posix::get_monotonic_time();
+  std::unique_lock lock{mutex_};
+  const StoredViewerState state = state_;
+  const bool is_active = !is_stopping && activity_time_ > now - state_interval;
+  lock.unlock();
+  try_write(has_sync_failed_, [&] {
+    log_.sync_files();
+    if (stored_state_ && stored_state_->coverage == state.coverage &&
+        stored_state_->site_ids == state.site_ids && is_stored_as_active_ == is_active &&
+        (is_active ? now < store_time_ + state_interval : stored_state_->counts == state.counts)) {
+      return;
+    }
+    write_viewer_state(directory_, state, get_time_s(), is_active);
+    stored_state_ = state;
+    store_time_ = now;
+    is_stored_as_active_ = is_active;
+  });
 }
 
 void ViewerService::poll_prefix_file() {

@@ -28,7 +28,11 @@ constexpr std::array condition_texts{
 // The highest four bits of condition_mask are 0, or a DenialCause plus 1.
 constexpr int denial_shift = 12;
 constexpr int omission_shift = denial_shift - 1;  // See mark_omissions.
-static_assert(condition_texts.size() <= omission_shift && denial_cause_names.size() < 16);
+// The four bits below that are 0 if it is unknown, or else 1 plus the minutes between the starts of
+// the session's first minute and of the record's.
+constexpr int age_shift = omission_shift - 4;
+constexpr int max_age_code = 15;
+static_assert(condition_texts.size() <= age_shift && denial_cause_names.size() < 16);
 
 // By SwitchReason. Empty if the rendition was not lowered.
 constexpr std::array<std::string_view, 8> switch_texts{
@@ -107,6 +111,16 @@ std::vector<std::string> list_causes(const SessionRecord& record) {
   return causes;
 }
 
+// Sets the bits from age_shift on, if `update` tells when its session began.
+void add_session_age(SessionRecord& record, const PlayerUpdate& update, std::uint8_t second) {
+  const Duration age = update.report ? update.report->session_age_s * 1s : update.session_age;
+  if (age <= 0us || age > max_age_code * 1min) return;
+  // The age is rounded up, and `second` down.
+  const std::int64_t code = 1 + (age - 1s - second * 1s + 59s) / 1min;
+  record.condition_mask &= ~(max_age_code << age_shift);
+  if (code <= max_age_code) record.condition_mask |= code << age_shift;
+}
+
 }  // namespace
 
 SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second) {
@@ -149,9 +163,11 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
       status.latest_age >= min_stream_pause,
       status.is_admitted && second - record.last_second >= min_silence_seconds,
       status.queue_delay >= min_notable_queue_delay};
-  for (std::size_t index = 0; index < conditions.size(); ++index) {
+  // Without a session, only the counts have a meaning.
+  for (std::size_t index = 0; index < conditions.size() && !sample.is_refused; ++index) {
     record.condition_mask |= conditions[index] ? 1 << index : 0;
   }
+  add_session_age(record, update, second);
   const ChunkTotals counts = advance_totals(record.totals, split_totals(update.totals));
   if (counts != ChunkTotals{counts.front()}) {
     if (!has_skips(record)) record.first_skip_second = second;
@@ -209,19 +225,24 @@ nlohmann::json describe_record(Minute minute, const SessionRecord& record) {
   // A record of 0.3.0 has counts and no totals.
   if (record.totals != ChunkTotals{} || (record.played_count == 0 && !has_skips(record)))
     json["totals"] = record.totals;
+  if (const int code = record.condition_mask >> age_shift & max_age_code; code > 0)
+    json["session_start_minute"] = minute - (code - 1);
   return json;
 }
 
-void merge_counts(nlohmann::json& records) {
+void merge_counts(nlohmann::json& records, Minute first_minute) {
   struct Player {
     ChunkTotals totals{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};  // Before its first record.
     std::multimap<std::uint64_t, nlohmann::json*> records;  // By the sum of their totals.
   };
   std::map<std::string, Player> players;
   for (nlohmann::json& record : records) {
+    const bool has_start = record.value("session_start_minute", Minute{-1}) >= first_minute;
+    record.erase("session_start_minute");
     if (!record.contains("totals")) continue;
     const ChunkTotals totals = record["totals"];
     Player& player = players[record.at("player")];
+    if (has_start) player.totals = {};  // A crash may have lost the session's first records.
     player.records.emplace(std::reduce(totals.begin(), totals.end(), std::uint64_t{0}), &record);
     for (std::size_t index = 0; index < totals.size(); ++index) {
       const std::uint32_t count = std::min<std::uint32_t>(totals[index], get_count(record, index));

@@ -51,8 +51,9 @@ void mark_omissions(SessionRecord& record);
                                                 std::uint8_t second);
 // With the causes of a bad picture, in words.
 [[nodiscard]] nlohmann::json describe_record(Minute minute, const SessionRecord& record);
-// `records` is an array of results of describe_record from all edges. Sets the counts of each to
-// the increase of its player's totals, so that no lost or repeated update changes their sum.
-void merge_counts(nlohmann::json& records);
+// `records` is an array of results of describe_record from all edges, from `first_minute` on. Sets
+// the counts of each to the increase of its player's totals, so that no lost or repeated update
+// changes their sum.
+void merge_counts(nlohmann::json& records, Minute first_minute);
 
 }  // namespace fogrelay::sessions

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t max_record_count_per_minute = 250'000;
 // In one minute: four for each player of the largest max_streams_per_account.
 constexpr std::size_t max_record_count_per_viewer = 400;
+// Bounds the disk traffic for the current minute: a full site's is stored every 5 s.
+constexpr std::size_t snapshot_record_count_per_second = 8000;
 constexpr std::size_t max_table_count = 4;                     // While the disk stalls.
 constexpr std::size_t max_unwritten_record_count = 2'000'000;  // While writes fail.
 // A machine may run with a wrong date until NTP steps its clock. Files therefore expire only by a
@@ -64,6 +66,9 @@ void SessionStore::record_sample(Duration wall_time, const edge::PlayerSample& s
   const PlayerUpdate& update = sample.update;
   const bool has_counts = update.played_count > 0 || update.skipped_count > 0;
   if (limits_.retention == 0us || !update.is_home ||
+      (update.is_leaving && update.totals == PlaybackTotals{}) ||
+      // An admitted player's last update follows the end of its match.
+      (sample.is_refused && (update.session_age > 0us || !has_counts)) ||
       (update.is_queued_elsewhere && !sample.status.is_admitted && !has_counts)) {
     return;
   }
@@ -89,6 +94,7 @@ SessionRecord* SessionStore::find_or_add_record(Minute minute, const SessionReco
     dropped_count_ += tables_.extract(tables_.begin()).mapped().entries.size();
   }
   MinuteTable& table = tables_[minute];
+  table.has_changed = true;
   const std::uint32_t last_index = table.get_last_index(initial.viewer_id);
   SessionRecord* latest = nullptr;
   std::size_t record_count = 0;
@@ -120,8 +126,47 @@ void SessionStore::write_records(Duration wall_time) {
   }
   if (previous_minute != minute) remove_old_files(minute, record_count * sizeof(SessionRecord));
   for (; !ended_tables_.empty(); ended_tables_.pop_front()) {
-    write_table(ended_tables_.front().first, ended_tables_.front().second);
+    const auto& [ended_minute, table] = ended_tables_.front();
+    write_minute(ended_minute, table.list_records());
+    if (snapshot_ && snapshot_->minute == ended_minute) snapshot_.reset();
   }
+  write_snapshot(wall_time);
+}
+
+void SessionStore::write_snapshot(Duration wall_time) {
+  const Minute minute = wall_time / 1min;
+  std::unique_lock lock{table_mutex_};
+  const auto entry = tables_.find(minute);
+  if (entry == tables_.end() || !entry->second.has_changed) return;
+  const Duration interval = 1s * (entry->second.entries.size() / snapshot_record_count_per_second);
+  if (std::chrono::abs(wall_time - snapshot_time_) < interval) return;
+  entry->second.has_changed = false;
+  const std::vector<SessionRecord> records = entry->second.list_records();
+  lock.unlock();
+  snapshot_time_ = wall_time;
+  if (!snapshot_ || snapshot_->minute != minute)
+    snapshot_ = {minute, read_earlier_records(minute, 0, UINT64_MAX)};
+  write_minute(minute, records);
+}
+
+std::vector<SessionRecord> SessionStore::read_earlier_records(Minute minute, std::uint64_t first_id,
+                                                              std::uint64_t last_id) const {
+  std::vector<SessionRecord> records;
+  if (snapshot_ && snapshot_->minute == minute) {
+    std::ranges::copy_if(snapshot_->earlier_records, std::back_inserter(records),
+                         [&](const SessionRecord& record) {
+                           return record.viewer_id >= first_id && record.viewer_id <= last_id;
+                         });
+  } else {
+    read_records(get_path(minute), first_id, last_id, records);
+  }
+  return records;
+}
+
+std::vector<SessionRecord> SessionStore::MinuteTable::list_records() const {
+  std::vector<SessionRecord> records(entries.size());
+  std::ranges::transform(entries, records.begin(), &Entry::record);
+  return records;
 }
 
 std::size_t SessionStore::collect_ended_tables(Minute minute) {
@@ -159,8 +204,9 @@ nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_
   const std::lock_guard file_lock{file_mutex_};
   for (Minute minute = first_minute; minute <= last_minute; ++minute) {
     std::vector<SessionRecord> records;
-    for (const int version : {1, 2})
-      read_records(get_path(minute, version), viewer_id, viewer_id, records);
+    read_records(get_path(minute, 1), viewer_id, viewer_id, records);
+    std::ranges::copy(read_earlier_records(minute, viewer_id, viewer_id),
+                      std::back_inserter(records));
     for (const auto& [ended_minute, table] : ended_tables_) {
       if (ended_minute == minute) table.copy_records(viewer_id, records);
     }
@@ -178,11 +224,10 @@ std::filesystem::path SessionStore::get_path(Minute minute, int version) const {
   return directory_ / fmt::format("{:010}.v{}", minute, version);
 }
 
-void SessionStore::write_table(Minute minute, const MinuteTable& table) const {
-  std::vector<SessionRecord> records;
-  read_records(get_path(minute), 0, UINT64_MAX, records);  // From before a restart.
-  records.reserve(records.size() + table.entries.size());
-  for (const Entry& entry : table.entries) records.push_back(entry.record);
+void SessionStore::write_minute(Minute minute,
+                                const std::vector<SessionRecord>& new_records) const {
+  std::vector<SessionRecord> records = read_earlier_records(minute, 0, UINT64_MAX);
+  records.insert(records.end(), new_records.begin(), new_records.end());
   std::ranges::stable_sort(records, {}, &SessionRecord::viewer_id);
   std::filesystem::create_directories(directory_);
   posix::write_text_file(

@@ -1,5 +1,5 @@
-// An edge's session records: the current minute in memory, and each earlier one in a file that is
-// sorted by viewer.
+// An edge's session records: one file for each minute, sorted by viewer, and the current minute
+// also in memory.
 #pragma once
 
 #include <atomic>
@@ -31,7 +31,7 @@ class SessionStore {
   // These two never wait for the disk.
   void record_sample(Duration wall_time, const edge::PlayerSample& sample);
   void record_denial(Duration wall_time, std::uint64_t viewer_id, DenialCause cause);
-  // Call about every second. Writes the minutes that have ended, and deletes the oldest files
+  // Call about every second. Writes the new records, and deletes the oldest files
   // beyond the limits. Throws std::exception, and then keeps the records for the next call.
   void write_records(Duration wall_time);
   // An array of the results of describe_record. Throws std::invalid_argument for a range of more
@@ -49,25 +49,39 @@ class SessionStore {
   struct MinuteTable {
     std::deque<Entry> entries;
     boost::unordered_flat_map<std::uint64_t, std::uint32_t> last_indices;  // By viewer.
+    bool has_changed = false;  // Since the last snapshot.
 
     [[nodiscard]] std::uint32_t get_last_index(std::uint64_t viewer_id) const {
       const auto entry = last_indices.find(viewer_id);
       return entry == last_indices.end() ? no_index : entry->second;
     }
+    [[nodiscard]] std::vector<SessionRecord> list_records() const;
     // Appends the viewer's records, oldest first.
     void copy_records(std::uint64_t viewer_id, std::vector<SessionRecord>& records) const;
+  };
+  // The minute whose file already has a state of a table that is still in memory.
+  struct Snapshot {
+    Minute minute = 0;
+    std::vector<SessionRecord> earlier_records;  // The file's content before that.
   };
   // Returns the record that continues `initial`, or null beyond the limits. It needs table_mutex_.
   [[nodiscard]] SessionRecord* find_or_add_record(Minute minute, const SessionRecord& initial);
   [[nodiscard]] std::filesystem::path get_path(Minute minute, int version = 2) const;
-  void write_table(Minute minute, const MinuteTable& table) const;
+  // These three need file_mutex_. The first returns the stored records that no table has.
+  [[nodiscard]] std::vector<SessionRecord> read_earlier_records(Minute minute,
+                                                                std::uint64_t first_id,
+                                                                std::uint64_t last_id) const;
+  void write_minute(Minute minute, const std::vector<SessionRecord>& new_records) const;
+  void write_snapshot(Duration wall_time);
   void remove_old_files(Minute minute, std::uintmax_t reserved_size) const;
   // Returns the number of records in ended_tables_. It needs file_mutex_.
   std::size_t collect_ended_tables(Minute minute);
 
   std::filesystem::path directory_;
   StoreLimits limits_;
-  std::mutex file_mutex_;  // Guards the files and the next three. It is locked first.
+  std::mutex file_mutex_;  // Guards the files and the next five. It is locked first.
+  std::optional<Snapshot> snapshot_;
+  Duration snapshot_time_{};
   std::optional<Minute> written_minute_;
   Minute clock_start_minute_ = 0;  // Of the first write, or of the first after a step of the clock.
   std::deque<std::pair<Minute, MinuteTable>> ended_tables_;  // Not yet written, oldest first.

@@ -1,23 +1,38 @@
-// Sums an edge's players by stream, kind of client and ISP. See journal/match-report.md.
+// Sums an edge's players by stream, kind of client and ISP. It is the only count behind the
+// metrics, `status`, the operations page and `report`. See journal/one-count.md.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "apps/sessions/viewer_totals.h"
-#include "base/token_bucket.h"
 #include "roles/edge/edge.h"
 
 namespace fogrelay::sessions {
 
+enum class ViewerState : std::uint8_t {
+  gone,  // Also a viewer that another edge counts.
+  playing,
+  starved,
+  stalled,
+  waiting,
+  on_cdn,    // Outside the rollout, and with a CDN.
+  arriving,  // See ViewerPresence.
+};
+
 struct GroupFigures {
-  ViewerTotals totals;  // Since the edge's start.
-  // These four are as of the last ViewerMeter::advance_time.
-  std::uint32_t playing_count = 0;
-  std::uint32_t starved_count = 0;
-  std::uint32_t stalled_count = 0;
-  std::uint32_t waiting_count = 0;
+  // These three are since the edge's start, as of the last ViewerMeter::take_increases.
+  ViewerTotals totals;
+  // The highest values that the counts of `totals` have had, for counters that must not fall.
+  std::int64_t max_played_count = 0;
+  std::int64_t max_skipped_count = 0;
+  std::array<std::uint32_t, 7> viewer_counts{};  // By ViewerState.
   TimePoint chunk_time = infinite_past;  // When the newest chunk named to it reached the origin.
+  std::optional<ViewerTotals> increase;  // Since the last ViewerMeter::take_increases.
+
+  [[nodiscard]] std::uint32_t get_viewer_count(ViewerState state) const {
+    return viewer_counts.at(static_cast<std::size_t>(state));
+  }
 };
 
 // Single-threaded. `now` must not decrease.
@@ -31,36 +46,55 @@ class ViewerMeter {
   explicit ViewerMeter(IspLookup find_isp) : find_isp_(std::move(find_isp)) {}
 
   void add_sample(TimePoint now, const edge::PlayerSample& sample);
-  // Call about every second. It takes time in proportion to the number of players.
+  // Call every viewer_expiry_interval. It takes time in proportion to the number of players.
   void advance_time(TimePoint now);
+  // No wait for admission begins before the start of the stream's match.
+  void set_match_start(const std::string& stream_name, TimePoint time) {
+    match_start_times_[stream_name] = time;
+  }
+  // Returns what the groups have counted since the last call, and adds it to their totals.
+  ViewerGroupTotals take_increases();
   [[nodiscard]] const std::map<ViewerGroup, GroupFigures>& get_groups() const { return groups_; }
+  // The earliest admission, at any edge, of the players that this one has served.
+  [[nodiscard]] TimePoint get_first_admission_time() const { return first_admission_time_; }
 
  private:
-  enum class State : std::uint8_t { uncounted, waiting, playing, starved, stalled };
   struct Player {
     GroupFigures* group = nullptr;
     TimePoint request_time;  // Of its first request for admission, at any edge.
+    TimePoint start_time;    // It has had no chunk that is older.
     TimePoint sample_time;
-    TimePoint counted_time;  // Its time until then is in the totals.
-    TokenBucket chunks{0, 0};
+    TimePoint counted_time;   // Its time until then is in the totals.
+    TimePoint progress_time;  // When played_total last rose, or it was not admitted.
+    Duration send_time{};     // Of its latest update.
+    ViewerCounts reported;    // What it wants this edge to count.
+    ViewerCounts counted;     // The part of that which its time allows.
+    std::uint32_t played_total = 0;
+    std::uint32_t delay_count = 0;  // The plays of `reported` whose delays are in the totals.
     std::uint32_t rate_kbps = 0;
     std::uint8_t fog_stripe_count = 0;
     std::uint8_t direct_stripe_count = 0;
-    State state = State::uncounted;
+    ViewerState state = ViewerState::gone;
     ClientKind client{};
     bool has_stream_name = false;  // A player may wait before the catalog has named its stream.
     bool has_started = false;
-    bool has_skipped = false;
-    bool has_overflow_url = false;
+    bool has_cdn = false;
   };
 
+  [[nodiscard]] Player* find_or_add_player(TimePoint now, const edge::PlayerSample& sample);
   [[nodiscard]] GroupFigures& find_group(const edge::PlayerSample& sample, ClientKind client);
-  static void add_counts(TimePoint now, const PlayerUpdate& update, Player& player);
+  void add_admission(TimePoint now, const edge::PlayerSample& sample, Player& player);
+  [[nodiscard]] static ViewerState find_state(TimePoint now, const edge::PlayerSample& sample,
+                                              const Player& player);
+  static void set_state(Player& player, ViewerState state);
+  static void add_counts(TimePoint now, const edge::PlayerSample& sample, Player& player);
   static void add_time(TimePoint now, Player& player);
 
   IspLookup find_isp_;
   std::set<std::string, std::less<>> isp_names_;
   std::map<ViewerGroup, GroupFigures> groups_;
+  std::map<std::string, TimePoint, std::less<>> match_start_times_;  // By stream.
+  TimePoint first_admission_time_ = infinite_future;
   // By viewer id and player id.
   boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Player> players_;
 };

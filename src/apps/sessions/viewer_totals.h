@@ -28,7 +28,7 @@ struct ViewerGroup {
 };
 
 struct DurationHistogram {
-  // By the upper bound of the bucket in milliseconds: at most 16 ms or an eighth above its values.
+  // By the upper bound of the bucket in milliseconds: at most 1/32 above its values.
   std::map<std::uint32_t, std::int64_t> counts;
 
   void add_duration(Duration duration, std::int64_t count = 1);
@@ -44,21 +44,31 @@ struct ViewerTotals {
   std::int64_t starved_ms = 0;
   std::int64_t stalled_ms = 0;  // The edge had no new chunk.
   std::int64_t waiting_ms = 0;
-  std::int64_t cdn_ms = 0;     // The part of waiting_ms with an overflow URL.
-  std::int64_t bit_count = 0;  // playing_ms times the mean rate of the rendition.
+  // The time on a CDN of viewers that wait, which is also in waiting_ms, or are outside the
+  // rollout.
+  std::int64_t cdn_ms = 0;
+  // Players report these two after an outage in which no edge heard them, so they may belong to
+  // earlier intervals.
+  std::int64_t absence_ms = 0;
+  std::int64_t cdn_absence_ms = 0;  // Of viewers with a CDN. It is no part of absence_ms.
+  std::int64_t bit_count = 0;       // playing_ms times the mean rate of the rendition.
   std::int64_t start_count = 0;
-  std::int64_t skipping_count = 0;  // Players that have reported their first skip to this edge.
+  // These three, and the absences, are negative in an interval in which players have withdrawn more
+  // than they have offered. See PlaybackReport.
+  std::int64_t skipping_count = 0;  // Players with their first skip of a match.
   std::int64_t played_count = 0;
   std::int64_t skipped_count = 0;
-  DurationHistogram delays;  // Each played chunk counts with the worst delay of its report.
+  DurationHistogram delays;  // Of the played chunks, at their release.
   DurationHistogram waits;   // From a player's first request to its admission.
 
-  // Adds `factor` times `other`.
-  void add_totals(const ViewerTotals& other, std::int64_t factor = 1);
+  void add_totals(const ViewerTotals& other);
   bool operator==(const ViewerTotals&) const = default;
 };
 
-// The JSON form omits zeros. from_json throws nlohmann::json::exception or std::invalid_argument.
+using ViewerGroupTotals = std::map<ViewerGroup, ViewerTotals>;
+
+// The JSON form omits zeros, and has a negative count as "withdrawn_NAME", which 0.4.0 ignores.
+// from_json throws nlohmann::json::exception or std::invalid_argument.
 void to_json(nlohmann::json& json, const ViewerTotals& totals);
 void from_json(const nlohmann::json& json, ViewerTotals& totals);
 

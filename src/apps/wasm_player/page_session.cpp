@@ -90,6 +90,7 @@ void PageSession::start_player(std::shared_ptr<const ClusterInfo> cluster) {
   config.token = read_token(options);
   config.ranking_key = hash_token_subject(config.token);
   config.is_edge_only = options.at("isEdgeOnly");
+  config.has_cdn = options.value("hasCdn", false);
   config.stream_name = options.at("stream");
   if (!config.stream_name.empty() && !is_valid_track_name(config.stream_name)) {
     stream_name_error_ = fmt::format("\"{:.64}\" is not a stream name", config.stream_name);

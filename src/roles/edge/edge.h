@@ -25,7 +25,11 @@ struct PlayerSample {
   // The edge has recently refused repairs, and only because of the player's downlink.
   bool are_refusals_due_to_downlink = false;
   Address address;
-  std::string_view stream_name;  // Empty until the catalog has named it.
+  std::string_view stream_name;        // Empty until the catalog has named it.
+  Duration min_chunk_interval = 50ms;  // Of the edge's fastest track, at its peak rate.
+  bool is_refused = false;  // The edge has no session: it lacks the stream, or the match has ended.
+  bool is_outside_rollout = false;
+  bool is_stale = false;  // The update has waited in the socket, so its player may have moved on.
 };
 
 struct EdgeConfig : ServerConfig {

@@ -46,6 +46,7 @@ void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header
     if (step >= 0us || step < -max_overlap) played_media_time_ = header.media_time;
   }
   ++counters_.played_count;
+  reporter_.add_play();
   counters_.fog_byte_count += chunk.fog_bytes;
   counters_.edge_byte_count += chunk.edge_bytes;
   output_.play_chunk(chunk);
@@ -269,8 +270,7 @@ void PlaybackLog::emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause
   if (track_id == track_id_) left_position_.reset();
   ++counters_.skipped_count;
   ++counters_.evidence_counts.at(static_cast<std::size_t>(cause.evidence));
-  counters_.refused_skip_count += cause.reason == SkipReason::refused ? 1 : 0;
-  counters_.corrupt_skip_count += cause.reason == SkipReason::corrupt ? 1 : 0;
+  reporter_.add_skip(cause.reason);
   if (track_id == track_id_ && sequence >= late_end_) {
     output_.report_skip(sequence, cause.reason);
   } else {

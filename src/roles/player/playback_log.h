@@ -6,6 +6,7 @@
 
 #include "roles/player/chunks/stream_info.h"
 #include "roles/player/missed_ranges.h"
+#include "roles/player/playback_reporter.h"
 
 namespace fogrelay::player {
 
@@ -15,8 +16,6 @@ struct PlaybackCounters {
   std::uint64_t skipped_count = 0;
   std::uint64_t fog_byte_count = 0;
   std::uint64_t edge_byte_count = 0;
-  std::uint64_t refused_skip_count = 0;
-  std::uint64_t corrupt_skip_count = 0;
   SwitchReason switch_reason{};  // Of the last rendition.
   std::array<std::uint64_t, skip_evidence_names.size()> evidence_counts{};  // By SkipEvidence.
 };
@@ -88,6 +87,7 @@ class PlaybackLog {
   [[nodiscard]] bool has_open_range() const { return missed_.find_open_range() != nullptr; }
   [[nodiscard]] bool has_played() const { return played_track_id_.has_value(); }
   [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
+  [[nodiscard]] PlaybackReporter& get_reporter() { return reporter_; }
 
  private:
   // `requests` have only a track and a position. This adds those of the open ranges.
@@ -111,6 +111,7 @@ class PlaybackLog {
 
   PlayerOutput& output_;
   PlaybackCounters counters_;
+  PlaybackReporter reporter_;
   std::map<TrackId, RenditionChange> pending_renditions_;
   std::optional<MatchId> match_;
   StreamIndex index_;

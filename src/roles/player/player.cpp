@@ -200,12 +200,7 @@ class PlayerImpl final : public Session {
     send_report(now);
     fog_.leave_all(now);
     schedulers_.send_final_receipts(now);
-    const bool has_home_channel = std::ranges::any_of(
-        edges_, [](const EdgeConnection& edge) { return edge.is_home && edge.has_keys(); });
-    for (EdgeConnection& edge : edges_) client_.leave_edge(now, edge);
-    // During a change of transport, only the previous channel can carry the last counts.
-    if (const auto edge = edges_.take_former_home(); edge && !has_home_channel)
-      client_.leave_edge(now, *edge);
+    client_.leave_edges(now);
     schedulers_.close_channels();
   }
 

@@ -22,6 +22,7 @@ struct PlayerConfig : NodeConfig {
   std::string stream_name;    // Empty selects the cluster's first stream.
   Bitrate max_rate;           // The viewer's ceiling on the rendition's mean rate. Zero means none.
   std::vector<TrackId> excluded_track_ids;  // The renditions that the viewer cannot decode.
+  bool has_cdn = false;  // The host plays from a CDN of its own while the player has no stream.
   // Ranks the sites; the default is random. With a hash of the account, a restarted player reaches
   // the edge that holds its session.
   std::optional<std::uint64_t> ranking_key;

@@ -21,6 +21,11 @@ BOOST_DESCRIBE_STRUCT(QueueTicket, (), (start_time, mac))
 BOOST_DESCRIBE_STRUCT(SiteListPage, (), (version, offset, is_last, bytes))
 BOOST_DESCRIBE_STRUCT(PlaybackTotals, (),
                       (played_count, skipped_count, refused_count, corrupt_count))
+BOOST_DESCRIBE_STRUCT(ViewerCounts, (), (played_count, skipped_count, first_skip_count, absence_ms))
+BOOST_DESCRIBE_ENUM(ViewerPresence, elsewhere, counted, arriving)
+BOOST_DESCRIBE_STRUCT(PlaybackReport, (),
+                      (accepted, offered, delay_ranks, playing_age_s, session_age_s, presence,
+                       has_cdn))
 BOOST_DESCRIBE_STRUCT(RenditionExclusion, (), (track_ids, max_rate))
 BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                       (send_time, is_home, lease, is_discovery_complete, fog_stripe_count,
@@ -32,7 +37,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_downlink_slow, switch_reason, downlink_rate, session_age,
                        running_duration, may_restart, queue_lease, totals, exclusion,
                        index_requests, match, queue_ticket, is_first_join, repair,
-                       lost_stripe_count, step_down_sequence, lost_node_id))
+                       lost_stripe_count, step_down_sequence, lost_node_id, report))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,

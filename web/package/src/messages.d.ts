@@ -8,6 +8,8 @@ export interface OutputOptions {
   isService?: boolean;
   // If it is set, the module answers requests for the objects of a CMAF stream instead.
   cdnTimeoutMs?: number;
+  // The page plays from a CDN of its own while the module has no stream.
+  hasCdn?: boolean;
   stream: string;
   maxBitrateKbps: number;
   excludedTrackIds: number[];

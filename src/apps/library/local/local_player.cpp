@@ -56,6 +56,7 @@ player::PlayerConfig read_player_config(const fogrelay_options& options,
   }
   config.max_rate = {1000ULL * options.max_bitrate_kbps};
   config.is_edge_only = options.is_edge_only != 0;
+  config.has_cdn = !read_cdn_url(options.cdn_url).empty();
   return config;
 }
 

@@ -79,6 +79,7 @@ struct EdgeSession {
   Reservation entitlement;   // It outlives a switch, a stopped rendition and an absence.
   StreamEvidence stream_evidence;
   PlaybackTotals received_totals;
+  std::uint64_t sampled_player_id = 0;  // Of the channel's first PlayerSample.
 
   [[nodiscard]] bool is_streaming() const {
     return std::holds_alternative<state::Streaming>(state);

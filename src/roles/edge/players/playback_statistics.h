@@ -1,11 +1,10 @@
-// Sums what an edge's players report of their playback.
+// Which of an edge's players skip now, and their present delay. ViewerMeter has the counts.
 #pragma once
 
 #include <algorithm>
 #include <map>
 #include <utility>
 
-#include "base/token_bucket.h"
 #include "transport/channel.h"
 #include "wire/messages.h"
 
@@ -13,29 +12,9 @@ namespace fogrelay::edge {
 
 class PlaybackStatistics {
  public:
-  // A modified player can report anything, so each channel counts for no more chunks than its
-  // track has, and for one delay in each window. `chunk_interval` is that of the player's track.
-  void add_counts(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
-                  Duration chunk_interval) {
+  // A modified player can report anything, so each channel counts for one delay in each window.
+  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
     if (peer >= reporters_.size()) reporters_.resize(peer + 1);
-    Reporter& reporter = reporters_[peer];
-    reporter.chunks.set_limits(now,
-                               max_rate_ratio / to_seconds(std::max<Duration>(chunk_interval, 1ms)),
-                               max_reported_count);
-    const auto limit_count = [&](std::uint32_t count) {
-      const auto allowed_count =
-          static_cast<std::uint32_t>(std::min<double>(count, reporter.chunks.get_token_count(now)));
-      reporter.chunks.consume_tokens(now, allowed_count);
-      return allowed_count;
-    };
-    skipped_count_ += limit_count(update.skipped_count);
-    played_count_ += limit_count(update.played_count);
-  }
-
-  // Like add_counts, for a player whose session continues.
-  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
-                  Duration chunk_interval) {
-    add_counts(now, peer, update, chunk_interval);
     Reporter& reporter = reporters_[peer];
     if (update.skipped_count > 0) {
       SkipReport& report = skips_[peer];
@@ -73,10 +52,6 @@ class PlaybackStatistics {
   void collect_metrics(MetricSink& sink) const {
     sink.add_count("edge_players_skipping", "Players that reported a skip in the last 2.5 s.",
                    skips_.size());
-    sink.add_count("edge_player_played_chunks_total", "Chunks that players report as played.",
-                   played_count_);
-    sink.add_count("edge_player_skipped_chunks_total", "Chunks that players report as skipped.",
-                   skipped_count_);
     sink.add_metric("edge_player_delay_p99_seconds",
                     "99th percentile of the worst delay in each player's last report.",
                     to_seconds(delay_p99_));
@@ -89,20 +64,15 @@ class PlaybackStatistics {
   };
 
   static constexpr Duration delay_window = 2500ms;
-  static constexpr Duration skipping_duration = 2500ms;      // Longer than the renewal interval.
-  static constexpr std::uint32_t max_reported_count = 1000;  // At once.
-  static constexpr double max_rate_ratio = 2;
+  static constexpr Duration skipping_duration = 2500ms;  // Longer than the renewal interval.
   static constexpr Duration max_reported_delay = 60s;
 
   struct Reporter {
-    TokenBucket chunks{0, max_reported_count};
     TimePoint window_time = infinite_past;  // Of the window in which sample_index is valid.
     std::size_t sample_index = 0;
   };
 
-  std::vector<Reporter> reporters_;  // By PeerIndex.
-  std::uint64_t played_count_ = 0;
-  std::uint64_t skipped_count_ = 0;
+  std::vector<Reporter> reporters_;        // By PeerIndex.
   std::map<PeerIndex, SkipReport> skips_;  // Each player's last, if it is recent.
   std::size_t slow_line_count_ = 0;
   std::vector<Duration> delay_samples_;

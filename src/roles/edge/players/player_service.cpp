@@ -138,11 +138,6 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       refusal = refuse_update(now, peer, update, track->stream->id, access);
   }
   if (!refusal) return nullptr;
-  if (track != nullptr) {  // The player takes any reply as the acknowledgement of its counts.
-    PlayerUpdate counts = update;
-    remove_received_counts(counts, sessions_.get_session(peer).received_totals);
-    playback_.add_counts(now, peer, counts, track->meter.get_planning_cost().chunk_interval);
-  }
   EdgeStatus status{.echoed_send_time = update.send_time,
                     .retry_after = waiting_retry_interval,
                     .is_unavailable = true,
@@ -160,6 +155,9 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   add_index_updates(context_, peer, update.index_requests, status);
   compact_index_updates(update.index_requests, status);
   context_.send_message(peer, status);
+  PlayerUpdate counts = update;
+  remove_received_counts(counts, sessions_.get_session(peer).received_totals);
+  report_sample(now, peer, counts, status, track, /*is_refused=*/true);
   return nullptr;
 }
 
@@ -281,14 +279,11 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   announced_peers_.erase(peer);
   remove_received_counts(update, session.received_totals);
   if (update.is_leaving) {
-    if (update.totals != PlaybackTotals{}) {
-      playback_.add_counts(now, peer, update, track->meter.get_planning_cost().chunk_interval);
-      update.fog_stripe_count = session.fog_stripe_count;
-      update.other_direct_count = session.other_direct_count;
-      EdgeStatus status{.is_admitted = true, .track_id = session.track->id};
-      status.direct_mask = session.direct_mask;
-      report_sample(now, peer, update, status);
-    }
+    update.fog_stripe_count = session.fog_stripe_count;
+    update.other_direct_count = session.other_direct_count;
+    EdgeStatus status{.is_admitted = true, .track_id = session.track->id};
+    status.direct_mask = session.direct_mask;
+    report_sample(now, peer, update, status, session.track);
     const bool has_ended = matches_.is_in_break(*track);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);
   }
@@ -341,22 +336,31 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   compact_index_updates(update.index_requests, status);
   context_.send_message(peer, status);
   switcher_.send_switch(now, peer);
-  report_sample(now, peer, update, status);
+  report_sample(now, peer, update, status, session.track);
 }
 
 void PlayerService::report_sample(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
-                                  const EdgeStatus& status) {
+                                  const EdgeStatus& status, const EdgeTrack* track,
+                                  bool is_refused) {
   if (!context_.config.observe_player) return;
-  const EdgeSession& session = sessions_.get_session(peer);
+  EdgeSession& session = sessions_.get_session(peer);
+  // A modified player must not count as a further viewer with each update.
+  if (session.sampled_player_id == 0) session.sampled_player_id = update.player_id;
+  if (session.sampled_player_id != update.player_id) return;
   const Peer& viewer = context_.server.get_peer(peer);
-  const auto* stream = session.track->stream;
   // A refusal causes a skip within the deadline, and the next update reports that.
   const TimePoint oldest_time = now - 3 * context_.settings.playout_deadline;
   context_.config.observe_player(
       now,
-      {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
+      {viewer.id, viewer.address.transport, track != nullptr ? track->mean_rate : Bitrate{}, update,
+       status,
        session.downlink_refusal_time > oldest_time && session.capacity_refusal_time <= oldest_time,
-       viewer.address, stream != nullptr ? std::string_view{stream->name} : ""});
+       viewer.address,
+       track != nullptr && track->stream != nullptr ? track->stream->name
+                                                    : get_stream_name(context_.config, update),
+       context_.tracks.get_largest_track().meter.get_planning_cost().chunk_interval, is_refused,
+       !is_rehearsal_viewer(viewer.id) && !context_.rollout.admits_account(viewer.id),
+       now < context_.stale_input_end_time});
 }
 
 void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
@@ -394,14 +398,9 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
       join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
   }
   if (session.needs_start) choose_start(now, peer, update.admission_sequence);
-  if (session.is_home) record_playback(now, peer, update);
+  if (session.is_home) playback_.add_update(now, peer, update);
   // An update that has waited in the socket does not show that its player still runs.
   if (now >= context_.stale_input_end_time) session.stream_evidence.add_update(now, update);
-}
-
-void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
-  playback_.add_update(now, peer, update,
-                       sessions_.get_session(peer).track->meter.get_planning_cost().chunk_interval);
 }
 
 void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {

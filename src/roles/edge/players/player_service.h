@@ -85,9 +85,10 @@ class PlayerService {
   [[nodiscard]] bool has_access(TimePoint now, PeerIndex peer);  // To the session's track.
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
   void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
-  void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  // Call for each update that the edge answers, because the player takes any answer as the
+  // acceptance of its counts. `track` may be null.
   void report_sample(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
-                     const EdgeStatus& status);
+                     const EdgeStatus& status, const EdgeTrack* track, bool is_refused = false);
   // True if a viewer that is not of a rehearsal waits for capacity.
   [[nodiscard]] bool is_real_viewer_waiting();
   void admit_player(TimePoint now, PeerIndex peer);

@@ -188,11 +188,6 @@ void ChunkAssembler::record_ready_chunk(TimePoint now, const PendingChunk& chunk
   const Duration delay = now - played_origin_time_;
   is_near_deadline_ =
       delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
-  // The first chunks are old by design.
-  if (static_cast<std::int64_t>(counters_.played_count) * stream_.get_chunk_interval() >
-      cluster_.settings.playout_deadline) {
-    max_delay_ = std::max(max_delay_, delay);
-  }
 }
 
 std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
@@ -494,6 +489,7 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                    .edge_bytes = size - fog_size,
                    .format = header.format,
                    .frame_end_mask = header.frame_end_mask});
+  log_.get_reporter().add_delay(now, delay);
   record_ready_chunk(now, chunk);
   return true;
 }

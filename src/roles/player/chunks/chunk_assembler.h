@@ -114,7 +114,6 @@ class ChunkAssembler {
   // When the last ready chunk reached the origin.
   [[nodiscard]] TimePoint get_played_origin_time() const { return played_origin_time_; }
   [[nodiscard]] const AssemblyCounters& get_counters() const { return counters_; }
-  [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
   [[nodiscard]] std::vector<RepairCancellation>& get_cancellations() { return cancellations_; }
 
  private:
@@ -188,7 +187,6 @@ class ChunkAssembler {
   std::uint64_t due_count_ = 0;
   TimePoint progress_time_ = infinite_past;
   Duration min_completion_lag_{};  // From the reference time. It decays upward.
-  Duration max_delay_{};
 };
 
 }  // namespace fogrelay::player

@@ -5,6 +5,7 @@
 #include "policy/capacity.h"
 #include "transport/playback_counts.h"
 #include "wire/index_compaction.h"
+#include "wire/jwt_encoding.h"
 
 namespace fogrelay::player {
 namespace {
@@ -31,7 +32,8 @@ constexpr Duration surge_update_interval = 400ms;
 constexpr Duration paced_update_interval = 150ms;
 constexpr Duration max_paced_interval = 800ms;
 constexpr Duration switch_report_delay = 1s;
-constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
+constexpr Duration arrival_report_delay = 300ms;  // An update is often due within it anyway.
+constexpr Duration idle_close_timeout = 5s;       // Before the edge would time the channel out.
 // A scheduler's handshake and answer, a subscription, and the first stripe.
 constexpr std::int64_t fog_search_round_trip_count = 4;
 constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
@@ -62,7 +64,9 @@ EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& 
       lease_(lease),
       edges_(edges),
       timeline_(timeline),
-      player_id_(random.generate_integer()) {}
+      player_id_(random.generate_integer()) {
+  get_reporter().start_session(hash_token_subject(config.token));
+}
 
 void EdgeClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
   const bool is_fallback = edges_.have_all_timed_out(now) ||
@@ -130,8 +134,17 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   } else if (const auto* status = reception.find_message<EdgeStatus>()) {
     if (status->is_delayed && status->queue_delay < max_busy_queue_delay)
       edge.busy_end_time = now + busy_duration;
-    if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_)
+    if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_) {
       base_totals_ = acknowledged_totals_ = reported_totals_;
+      get_reporter().set_recorded_totals(reported_totals_);
+    }
+    if (status->echoed_send_time != 0us &&
+        get_reporter().handle_answer(now, edge.site.id, TimePoint{status->echoed_send_time}) &&
+        !edges_.get_current().is_busy(now)) {
+      TimePoint& request_time = edges_.get_current().next_request_time;
+      request_time = std::min(request_time, now + arrival_report_delay);
+    }
+    if (!status->lease.empty()) has_overflow_url_ = !status->overflow_url.empty();
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
     for (const IndexUpdate& update : status->index_updates) {
       timeline_.handle_index_update(
@@ -250,6 +263,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     if (!match_ && status.match) match_ = {status.match->stream_id, status.match->serial & ~1U};
     if (match_) timeline_.get_log().start_match(*match_);
     timeline_.set_suspended(false);
+    get_reporter().record_admission(now, match_);
   }
   if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
   if (is_admission) timeline_.get_current().get_start().record_admission(status.latest_sequence);
@@ -550,16 +564,37 @@ void EdgeClient::probe_edge(TimePoint now, EdgeConnection& edge) {
   }
 }
 
-void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) {
+void EdgeClient::leave_edges(TimePoint now) {
+  const bool has_home_channel = std::ranges::any_of(
+      edges_, [](const EdgeConnection& edge) { return edge.is_home && edge.has_keys(); });
+  // During a change of transport, only the previous channel can carry the last counts.
+  std::unique_ptr<EdgeConnection> former_home = edges_.take_former_home();
+  if (has_home_channel) former_home.reset();
+  const auto get_rank = [&](const EdgeConnection& edge) {
+    const ReportTarget target{edge.site.id, edge.is_home, edge.is_silent(now)};
+    return std::tuple{edge.has_keys(), get_reporter().is_responsive(now, target), edge.is_home,
+                      get_reporter().get_answer_time(edge.site.id)};
+  };
+  const EdgeConnection* last_edge = &*std::ranges::max_element(edges_, {}, get_rank);
+  if (former_home && get_rank(*former_home) > get_rank(*last_edge)) last_edge = former_home.get();
+  for (EdgeConnection& edge : edges_) leave_edge(now, edge, &edge == last_edge);
+  if (former_home) leave_edge(now, *former_home, former_home.get() == last_edge);
+}
+
+void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge, bool is_last_offer) {
   if (edge.has_keys()) {
-    PlayerUpdate update{.send_time = now.time_since_epoch(),
-                        .is_home = edge.is_home || (edge.site.id == report_site_id_ &&
-                                                    reported_totals_ != base_totals_),
-                        .player_id = player_id_,
-                        .is_leaving = true,
-                        .track_id = timeline_.get_stream().get_track_id(),
-                        .may_restart = config_.ranking_key.has_value()};
+    PlayerUpdate update{
+        .send_time = now.time_since_epoch(),
+        .is_home = edge.is_home ||
+                   (edge.site.id == report_site_id_ && reported_totals_ != base_totals_) ||
+                   (is_last_offer && get_reporter().get_totals() != acknowledged_totals_),
+        .player_id = player_id_,
+        .is_leaving = true,
+        .track_id = timeline_.get_stream().get_track_id(),
+        .may_restart = config_.ranking_key.has_value()};
     if (update.is_home) add_playback_report(now, edge, update);
+    update.report = get_reporter().make_leaving_report(
+        now, {edge.site.id, update.is_home, edge.is_silent(now)}, is_last_offer);
     edge.send_notification(now, update);
   }
   // The edge closes the channel. A close packet could overtake the update.
@@ -579,11 +614,7 @@ bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time
 }
 
 void EdgeClient::add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update) {
-  const PlaybackCounters counters = timeline_.get_counters();
-  update.totals = {static_cast<std::uint32_t>(counters.played_count),
-                   static_cast<std::uint32_t>(counters.skipped_count),
-                   static_cast<std::uint32_t>(counters.refused_skip_count),
-                   static_cast<std::uint32_t>(counters.corrupt_skip_count)};
+  update.totals = get_reporter().get_totals();
   // A handshake keeps only its latest updates, so the counts wait for its end.
   if (edge.has_keys()) {
     if (std::exchange(report_site_id_, edge.site.id) != edge.site.id)
@@ -594,9 +625,9 @@ void EdgeClient::add_playback_report(TimePoint now, EdgeConnection& edge, Player
   } else {
     update.totals = reported_totals_;
   }
-  update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
+  update.switch_reason = static_cast<std::uint32_t>(timeline_.get_counters().switch_reason);
   if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
-  update.max_delay = timeline_.get_assembler().take_max_delay();
+  update.max_delay = get_reporter().take_max_delay();
 }
 
 bool EdgeClient::can_advance_update(TimePoint now, const EdgeConnection& edge, Duration advance) {
@@ -636,6 +667,9 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
     if (update.lost_stripe_count > 0) update.lost_node_id = timeline_.get_fog().get_lost_node_id();
     update.step_down_sequence = step_down_sequence_;
   }
+  update.report = get_reporter().make_report(now, {edge.site.id, edge.is_home, edge.is_silent(now)},
+                                             lease_.is_active());
+  if (update.report) update.report->has_cdn = config_.has_cdn || has_overflow_url_;
   // An edge that has restarted must grant again what the player relies on.
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);

@@ -54,8 +54,8 @@ class EdgeClient {
   // Sends the requests of `batch` in as few messages as possible, and empties it. The reported
   // delay of the downlink is multiplied by `queue_weight`.
   void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch, int queue_weight = 1);
-  // Ends the session at `edge`.
-  void leave_edge(TimePoint now, EdgeConnection& edge);
+  // Ends the session at all edges.
+  void leave_edges(TimePoint now);
   // Returns true if the grace period has just ended. The player must then connect and join again.
   [[nodiscard]] bool end_expired_session(TimePoint now, TimePoint previous_tick_time);
   void set_nat_type(std::optional<NatType> nat_type) { nat_type_ = nat_type; }
@@ -141,6 +141,9 @@ class EdgeClient {
   // True if the channel to edges_[index] should be open in case the player needs a second edge.
   [[nodiscard]] bool needs_standby(TimePoint now, std::size_t index) const;
   void close_if_idle(TimePoint now, EdgeConnection& edge);
+  // With `is_last_offer`, the edge gets the counts that no edge has accepted.
+  void leave_edge(TimePoint now, EdgeConnection& edge, bool is_last_offer = false);
+  [[nodiscard]] PlaybackReporter& get_reporter() { return timeline_.get_log().get_reporter(); }
   // Adds the chunk counts and the delay that no update has had, and repeats unanswered counts.
   void add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update);
   // True if the periodic update to `edge` is due within `advance`, and could leave now instead.
@@ -184,7 +187,8 @@ class EdgeClient {
   std::optional<std::uint32_t> report_site_id_;
   Duration report_send_time_{};
   PlaybackTotals acknowledged_totals_;
-  PlaybackTotals base_totals_;    // Acknowledged, or sent to another edge.
+  PlaybackTotals base_totals_;  // Acknowledged, or sent to another edge.
+  bool has_overflow_url_ = false;
   std::optional<MatchId> match_;  // Of the first admission.
 };
 

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <semaphore>
 #include <thread>
 
 #include "apps/admin/cluster_summary.h"
@@ -39,6 +40,7 @@ struct FakeEdge final : edge::Edge {
   [[nodiscard]] bool is_ready() const override { return true; }
   void collect_metrics(MetricSink& sink) const override {
     sink.add_metric("edge_players_admitted", "Admitted.", 12);
+    sink.add_metric("edge_recorded_played_chunks", "Played.", 12);
     sink.add_metric("edge_sent_bytes_total", "Sent.", 345);
     sink.add_metric("edge_spare_bytes_per_second", "Spare.", 1000);
   }
@@ -81,7 +83,14 @@ struct RunningEdge {
                                    .get_keys = make_keys,
                                    .state_directory = state_directory,
                                    .replica = &replica,
-                                   .operators_path = state_directory / operators_file_name},
+                                   .operators_path = state_directory / operators_file_name,
+                                   .queries = {{"slow",
+                                                [this](const nlohmann::json&) {
+                                                  slow_query_start.release();
+                                                  slow_query_end.acquire();
+                                                  return nlohmann::json::object();
+                                                }}},
+                                   .slow_actions = {"slow"}},
                                   target, loop)),
         endpoint{{Role::edge, site_id}, server->get_local_address()} {
     while (replica.is_catching_up()) std::this_thread::sleep_for(1ms);
@@ -116,6 +125,8 @@ struct RunningEdge {
   FakeEdge edge;
   posix::EventLoop loop{{}};
   AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
+  std::binary_semaphore slow_query_start{0};
+  std::binary_semaphore slow_query_end{0};
   ReplicaHost replica;
   std::unique_ptr<AdminServer> server;
   AdminEndpoint endpoint;
@@ -318,6 +329,18 @@ TEST_F(AdminServerTest, RefusesToRevokeAnUnknownOperator) {
               HasSubstr("has no operator alcie"));
 }
 
+TEST_F(AdminServerTest, ASlowQueryDelaysNoControl) {
+  RunningEdge running{directory};
+  auto failures = std::async([&] {
+    return send_query({running.endpoint}, get_control_secret(), {{"action", "slow"}}, 60s,
+                      [](const AdminEndpoint&, const nlohmann::json&) {});
+  });
+  running.slow_query_start.acquire();
+  EXPECT_EQ(running.send_request({ControlAction::freeze_joins}), "");
+  running.slow_query_end.release();
+  EXPECT_TRUE(failures.get().empty());
+}
+
 TEST_F(AdminServerTest, ConcurrentOperatorsAllSucceed) {
   const RunningEdge running{directory};
   const auto replies = send_control(std::vector(4, running.endpoint), get_control_secret(),
@@ -334,7 +357,7 @@ TEST_F(AdminServerTest, SummaryNamesPartialControlsAndOmitsWrongServers) {
   const auto replies = fetch_statuses({first.endpoint, second.endpoint, wrong_endpoint}, 9s);
   EXPECT_EQ(replies.at(2).error, "the server at this address is edge 2");
   const ClusterSummary summary = summarize_cluster(replies);
-  EXPECT_EQ(summary.playing_count, 24);
+  EXPECT_EQ(summary.played_chunk_count, 24);
   EXPECT_EQ(summary.spare_egress, 8000);
   EXPECT_THAT(summary.control_notes, ElementsAre("joins frozen (only on 1 of 2 edges)"));
 }

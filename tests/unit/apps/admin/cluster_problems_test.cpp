@@ -27,6 +27,7 @@ class ClusterProblemsTest : public testing::Test {
                                     {"edge_player_delay_p99_seconds", {0.2}},
                                     {"edge_spare_bytes_per_second", {100}},
                                     {"edge_reserve_bytes_per_second", {50}}});
+      replies.back().status->viewer_groups = {{"main", "native", {{"edge_viewers_playing", {10}}}}};
       add_server({Role::scheduler, id}, {{"scheduler_fog_nodes", {5}}});
     }
   }
@@ -48,6 +49,12 @@ class ClusterProblemsTest : public testing::Test {
   void set_edge_metrics(const std::string& name, double value) {
     for (std::uint32_t id = 0; id < site_count; ++id) set_metric(Role::edge, id, name, value);
   }
+  // Moves `count` viewers of the edge from playing to `state`.
+  void move_viewers(std::uint32_t id, const std::string& state, double count) {
+    Metrics& metrics = get_reply(Role::edge, id).status->viewer_groups.at(0).metrics;
+    metrics["edge_viewers_playing"].value -= count;
+    metrics["edge_viewers_" + state].value += count;
+  }
   [[nodiscard]] ClusterSummary get_summary() const { return summarize_cluster(replies); }
   [[nodiscard]] std::vector<Problem> get_problems() const {
     return find_problems(replies, get_summary());
@@ -67,8 +74,36 @@ class ClusterProblemsTest : public testing::Test {
 };
 
 TEST_F(ClusterProblemsTest, WarnsWhileAViewerWaits) {
-  set_metric(Role::edge, 0, "edge_players_waiting", 1);
+  move_viewers(0, "waiting", 1);
   EXPECT_THAT(get_titles(), ElementsAre("New viewers wait"));
+}
+
+TEST_F(ClusterProblemsTest, LeasesOfAbsentPlayersAndEntriesOfQueuesAreNoViewers) {
+  set_edge_metrics("edge_players_admitted", 25);
+  set_edge_metrics("edge_players_waiting", 3);
+  EXPECT_EQ(get_summary().playing_count, 640);
+  EXPECT_EQ(get_summary().waiting_count, 0);
+}
+
+TEST_F(ClusterProblemsTest, CountsTheViewersOfOneStoppedStreamAsStalled) {
+  get_reply(Role::edge, 3)
+      .status->viewer_groups.push_back({"other", "native", {{"edge_viewers_stalled", {2}}}});
+  EXPECT_EQ(get_summary().playing_count, 640);
+  EXPECT_EQ(get_summary().stalled_count, 2);
+  EXPECT_THAT(get_titles(), ElementsAre("Viewers are stalled at site 3"));
+}
+
+TEST_F(ClusterProblemsTest, OneStalledViewerCountsAndIsNoProblem) {
+  move_viewers(3, "stalled", 1);
+  EXPECT_EQ(get_summary().stalled_count, 1);
+  EXPECT_THAT(get_titles(), IsEmpty());
+}
+
+TEST_F(ClusterProblemsTest, AnArrivingViewerCountsOnlyIfItsPreviousEdgeMayHaveFailed) {
+  get_reply(Role::edge, 3).status->viewer_groups.at(0).metrics["edge_viewers_arriving"].value = 10;
+  EXPECT_EQ(get_summary().playing_count, 640);
+  fail_server(Role::edge, 4);
+  EXPECT_EQ(get_summary().playing_count, 640);
 }
 
 TEST_F(ClusterProblemsTest, StoppedStreamNeedsNoReserve) {
@@ -87,7 +122,7 @@ TEST_F(ClusterProblemsTest, ViewersOfATrackAreUnknownWithoutEdges) {
 TEST_F(ClusterProblemsTest, TheFogShareIsUnknownWithoutViewers) {
   set_metric(Role::edge, 0, "edge_player_fog_stripes", 20);
   EXPECT_EQ(get_summary().fog_share, 1);
-  set_edge_metrics("edge_players_admitted", 0);
+  for (std::uint32_t id = 0; id < site_count; ++id) move_viewers(id, "waiting", 10);
   EXPECT_EQ(get_summary().fog_share, std::nullopt);
 }
 
@@ -214,6 +249,7 @@ TEST_F(ClusterProblemsTest, EdgesDecideWhetherAnUnreachableOriginHasStalled) {
   EXPECT_EQ(get_summary().input_rate, std::nullopt);
 
   set_edge_metrics("edge_player_delay_p99_seconds", 0);
+  for (std::uint32_t id = 0; id < site_count; ++id) move_viewers(id, "stalled", 10);
   EXPECT_EQ(get_titles().at(0), "Viewers are stalled at sites 0-63");
   expect_all_viewers_stalled();
 
@@ -246,7 +282,7 @@ TEST_F(ClusterProblemsTest, NamesAStandbyThatCannotTakeOver) {
 
 TEST_F(ClusterProblemsTest, IsolatedEdgeHasStalledViewersAndNoReserve) {
   set_metric(Role::edge, 9, "edge_origin_current", 0);
-  set_metric(Role::edge, 9, "edge_player_delay_p99_seconds", 0);
+  move_viewers(9, "stalled", 10);
   EXPECT_THAT(get_titles(), ElementsAre("Viewers are stalled at site 9"));
   EXPECT_EQ(get_summary().playing_count, 630);
   EXPECT_EQ(get_summary().spare_egress, 63 * 800);

@@ -6,7 +6,7 @@ namespace fogrelay::dashboard {
 namespace {
 
 admin::ServerReply make_edge_reply(double uptime_seconds, double sent_byte_count,
-                                   double skipped_count) {
+                                   double skipped_count, double earlier_skipped_count = 0) {
   const ServerName name{Role::edge, 0};
   return {.endpoint = {name},
           .status = admin::ServerStatus{
@@ -14,6 +14,7 @@ admin::ServerReply make_edge_reply(double uptime_seconds, double sent_byte_count
               .is_ready = true,
               .uptime_seconds = uptime_seconds,
               .metrics = {{"edge_sent_bytes_total", {sent_byte_count}},
+                          {"edge_recorded_skipped_chunks", {earlier_skipped_count + skipped_count}},
                           {"edge_player_skipped_chunks_total", {skipped_count}}}}};
 }
 
@@ -36,7 +37,9 @@ TEST(ClusterHistoryTest, KeepsTheSkipsOfAnEdgeThatFailsAndRestarts) {
   EXPECT_EQ(document["sites"][0]["edge"]["answer_time_s"], 10);
   EXPECT_EQ(document["samples"].back()["skipped_chunks"], nullptr);
   EXPECT_EQ(document["samples"].back()["skips_per_s"], nullptr);
-  document = history.add_replies(TimePoint{12s}, {make_edge_reply(1, 0, 2)});
+  document = history.add_replies(TimePoint{12s}, {make_edge_reply(1, 0, 2, 30)});
+  EXPECT_EQ(document["samples"].back()["skipped_chunks"], 32);
+  document = ClusterHistory{}.add_replies(TimePoint{13s}, {make_edge_reply(2, 0, 2, 30)});
   EXPECT_EQ(document["samples"].back()["skipped_chunks"], 32);
 }
 
@@ -87,25 +90,33 @@ TEST(ClusterHistoryTest, WeightsFogLossByStripesAndLeavesItUnknownWithoutReports
   EXPECT_EQ(history.add_replies(TimePoint{12s}, replies)["samples"].back()["fog_loss"], nullptr);
 }
 
-TEST(ClusterHistoryTest, CountsViewersOfALiveStreamAsStalledOnceTheirReportsAreOverdue) {
+TEST(ClusterHistoryTest, TheFailureOfAnEdgeAffectsTheViewersOfItsLastAnswer) {
   admin::ServerReply edge = make_edge_reply(1, 0, 0);
-  edge.status->metrics = {{"edge_origin_current", {1}},
-                          {"edge_players_admitted", {9}},
-                          {"edge_player_delay_p99_seconds", {0}}};
-  const admin::ServerReply origin{
-      {{Role::origin, 0}},
-      admin::ServerStatus{.is_ready = true,
-                          .is_active = true,
-                          .metrics = {{"origin_input_bytes_per_second", {5e5}}}}};
+  edge.status->viewer_groups = {{"main", "native", {{"edge_viewers_playing", {9}}}}};
+  const ServerName name{Role::scheduler, 0};
+  const admin::ServerReply scheduler{{name}, admin::ServerStatus{.name = name, .is_ready = true}};
   ClusterHistory history;
-  const auto get_playing_count = [&](Duration time) {
-    return history.add_replies(TimePoint{time}, {origin, edge})["samples"].back()["playing"];
+  std::ignore = history.add_replies(TimePoint{1s}, {edge, scheduler});
+  edge.status.reset();
+  std::ignore = history.add_replies(TimePoint{2s}, {edge, scheduler});
+  ASSERT_EQ(history.get_problems().size(), 3);
+  EXPECT_EQ(history.get_problems().front().viewer_count, 9);
+  EXPECT_EQ(history.get_problems().back().servers.at(edge.endpoint.name), 9);
+}
+
+TEST(ClusterHistoryTest, APowerCutOfFogNodesIsAProblemOfTheHistoryAndChurnIsNone) {
+  ClusterHistory history;
+  const auto has_loss = [&](Duration time, double node_count) {
+    const ServerName name{Role::scheduler, 0};
+    const admin::ServerStatus status{
+        .name = name, .is_ready = true, .metrics = {{"scheduler_fog_nodes", {node_count}}}};
+    std::ignore = history.add_replies(TimePoint{time}, {{{name}, status}});
+    return history.get_problems().back().title == "Fog nodes were lost";
   };
-  EXPECT_EQ(get_playing_count(1s), 9);
-  EXPECT_EQ(get_playing_count(10s), 9);
-  EXPECT_EQ(get_playing_count(11s), 0);
-  edge.status->metrics["edge_player_delay_p99_seconds"].value = 0.2;
-  EXPECT_EQ(get_playing_count(12s), 9);
+  EXPECT_FALSE(has_loss(1s, 1000));
+  EXPECT_FALSE(has_loss(2s, 990));
+  EXPECT_TRUE(has_loss(3s, 950));
+  EXPECT_FALSE(has_loss(40s, 950));
 }
 
 TEST(ClusterHistoryTest, BoundsTheSamples) {

@@ -31,6 +31,40 @@ TEST(MatchHistoryTest, AnIncidentHasItsTimesAllSitesAndTheMostViewers) {
       "sites": [1, 3], "viewers": 40})"));
 }
 
+TEST(MatchHistoryTest, ACriticalPeriodWithinALastingWarningHasItsOwnTimes) {
+  MatchHistory history;
+  for (int time_s = 100; time_s < 160; ++time_s) {
+    Problem problem = create_stall(0, 1);
+    problem.severity = time_s >= 130 && time_s < 135 ? critical : warning;
+    history.add_poll(time_s, json::object(), {problem});
+  }
+  ASSERT_EQ(std::ranges::count(history.get_incidents(), true, &Incident::is_critical), 1);
+  const Incident& incident =
+      *std::ranges::find(history.get_incidents(), true, &Incident::is_critical);
+  EXPECT_EQ(incident.start_time_s, 130);
+  EXPECT_EQ(incident.end_time_s, 135);
+}
+
+TEST(MatchHistoryTest, AServerThatFailsDuringAnothersDrainHasItsOwnIncident) {
+  MatchHistory history;
+  for (int time_s = 100; time_s < 160; ++time_s) {
+    Problem problem{.severity = warning,
+                    .title = "Site 0 is not ready",
+                    .general_title = "Not ready",
+                    .servers = {{{Role::edge, 0}, 4}}};
+    if (time_s > 100) problem.servers[{Role::scheduler, 0}];
+    if (time_s >= 130 && time_s < 140) problem.servers[{Role::edge, 2}] = 7;
+    history.add_poll(time_s, json::object(), {problem});
+  }
+  const json incidents = history.create_document()["incidents"];
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_EQ(incidents[0]["sites"], json::array({0}));
+  EXPECT_EQ(incidents[0]["viewers"], 4);
+  EXPECT_EQ(incidents[1], json::parse(R"({"kind": "Not ready", "severity": "warning",
+      "first_title": "Not ready: edge 2", "start_time_s": 130, "last_time_s": 139,
+      "end_time_s": 140, "is_open": false, "sites": [2], "viewers": 7})"));
+}
+
 TEST(MatchHistoryTest, DatesAnIncidentByTheFirstPollThatKnowsItsAge) {
   MatchHistory history;
   Problem problem = create_stall(3, 40);

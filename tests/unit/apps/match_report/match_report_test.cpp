@@ -34,12 +34,13 @@ class MatchReportTest : public testing::Test {
   void add_match(std::int64_t start_time_s) {
     for (std::int64_t time_s = start_time_s; time_s < start_time_s + match_duration_s;
          time_s += 10) {
-      log.add_interval(time_s, {{{"main", ClientKind::native, "<north>"}, create_totals(30)},
-                                {{"main", ClientKind::browser, ""}, create_totals(10)},
-                                {{"main", ClientKind::rehearsal, ""}, create_totals(500)},
-                                {{"other", ClientKind::native, ""}, create_totals(700)}});
+      log.add_totals(time_s, {{{"main", ClientKind::native, "<north>"}, create_totals(30)},
+                              {{"main", ClientKind::browser, ""}, create_totals(10)},
+                              {{"main", ClientKind::rehearsal, ""}, create_totals(500)},
+                              {{"other", ClientKind::native, ""}, create_totals(700)}});
     }
-    log.write_intervals();
+    log.end_interval();
+    log.write_additions();
   }
   // Two sites have the same log, which a new process reads.
   checker::Report create_match_report() {
@@ -79,6 +80,8 @@ TEST_F(MatchReportTest, SumsTheRealViewersOfOneStreamBySiteIspAndClient) {
 
 TEST_F(MatchReportTest, ShowsAnOutageTenMinutesLater) {
   add_match(kickoff_s);
+  data.query.start_time_s = kickoff_s;
+  data.match_end_time_s = kickoff_s + match_duration_s;
   const admin::Problem outage{.title = "The stream has stopped", .viewer_count = 80};
   for (int offset_s = -500; offset_s < match_duration_s; ++offset_s) {
     const bool is_out = (offset_s >= 590 && offset_s < 599) || offset_s == -400;
@@ -87,6 +90,7 @@ TEST_F(MatchReportTest, ShowsAnOutageTenMinutesLater) {
   }
   const checker::Report report = create_match_report();
   EXPECT_EQ(json::parse(report.json)["incidents"].size(), 1);
+  EXPECT_TRUE(report.is_passed);
   for (const std::string& text : {report.summary, report.html}) {
     EXPECT_THAT(
         text,
@@ -94,6 +98,65 @@ TEST_F(MatchReportTest, ShowsAnOutageTenMinutesLater) {
             "2027-01-15T07:59:50Z for 9 s, critical: The stream has stopped (up to 80 viewers)"));
     EXPECT_THAT(text, Not(HasSubstr("may be missing")));
   }
+}
+
+TEST_F(MatchReportTest, ShowsOutagesBeforeTheFirstViewerAndAfterTheLast) {
+  add_match(kickoff_s);
+  data.match_start_time_s = data.query.start_time_s = kickoff_s - 100;
+  data.match_end_time_s = kickoff_s + match_duration_s + 100;
+  const admin::Problem outage{.title = "No edge answers"};
+  for (int offset_s = -100; offset_s < match_duration_s + 100; ++offset_s) {
+    const bool is_out = offset_s < -20 || offset_s > match_duration_s + 20;
+    data.history.add_poll(static_cast<double>(kickoff_s + offset_s), json::object(),
+                          is_out ? std::vector{outage} : std::vector<admin::Problem>{});
+  }
+  const json report = json::parse(create_match_report().json);
+  EXPECT_EQ(report["incidents"].size(), 2);
+  EXPECT_EQ(report["timeline"].size(), (match_duration_s + 200) / 10);
+}
+
+TEST_F(MatchReportTest, FailsIfTheDashboardWasDownForAMinute) {
+  add_match(kickoff_s);
+  data.match_end_time_s = kickoff_s + match_duration_s;
+  for (int offset_s = 0; offset_s < match_duration_s - 60; ++offset_s)
+    data.history.add_poll(static_cast<double>(kickoff_s + offset_s), json::object(), {});
+  const checker::Report report = create_match_report();
+  EXPECT_FALSE(report.is_passed);
+  EXPECT_THAT(report.summary, HasSubstr("INCOMPLETE: the dashboard's history lacks 60 s"));
+}
+
+TEST_F(MatchReportTest, ACrashLosesNoPartOfTheOpenIntervalAndRepeatsNone) {
+  const auto get_played_count = [&] {
+    return json::parse(create_match_report().json)["totals"]["played_chunks"];
+  };
+  add_match(kickoff_s);
+  const int match_count = get_played_count();
+  for (int index = 0; index < 3; ++index) {
+    log.add_totals(kickoff_s + match_duration_s,
+                   {{{"main"}, {.played_count = index == 2 ? -5 : 20}}});
+    log.write_additions();
+  }
+  const std::filesystem::path copy_path = directory / "copy";
+  std::filesystem::copy_file(directory / "journal", copy_path);
+  // The second process has crashed before it could replace the journal.
+  for (int index = 0; index < 2; ++index) {
+    std::filesystem::copy_file(copy_path, directory / "journal",
+                               std::filesystem::copy_options::overwrite_existing);
+    sessions::ViewerLog next_log{directory, 2h};
+    EXPECT_EQ(next_log.read_journal({}).played_count, 120 * 1240 * 100 + 35);
+    next_log.write_additions();
+    EXPECT_EQ(get_played_count(), match_count + 2 * 35);
+  }
+}
+
+TEST_F(MatchReportTest, OmitsThePreviousMatchsPartOfTheFirstInterval) {
+  log.add_totals(kickoff_s, {{{"main"}, {.played_count = 7}}});
+  log.end_interval(kickoff_s + 4);
+  log.add_totals(kickoff_s, {{{"main"}, {.played_count = 50}}});
+  EXPECT_EQ(log.read_summary({"main", kickoff_s + 4, kickoff_s + 9}).clients["native"].played_count,
+            50);
+  EXPECT_EQ(log.read_summary({"main", kickoff_s, kickoff_s + 9}).clients["native"].played_count,
+            57);
 }
 
 TEST_F(MatchReportTest, ATornLineLosesNoOtherInterval) {
@@ -106,8 +169,9 @@ TEST_F(MatchReportTest, ATornLineLosesNoOtherInterval) {
 TEST_F(MatchReportTest, KeepsIntervalsWhileTheDiskFails) {
   std::ofstream{directory} << "not a directory";
   EXPECT_THROW(add_match(kickoff_s), std::system_error);
+  EXPECT_EQ(log.read_summary(data.query).timeline.size(), match_duration_s / 10);
   std::filesystem::remove(directory);
-  log.write_intervals();
+  log.write_additions();
   EXPECT_DOUBLE_EQ(json::parse(create_match_report().json)["totals"]["playing_hours"], 80.0 / 3);
 }
 

@@ -49,6 +49,33 @@ class SessionStoreTest : public testing::Test {
   std::optional<SessionStore> store{std::in_place, directory, StoreLimits{}};
 };
 
+TEST_F(SessionStoreTest, ASessionThatBeganInTheRangeHasTheCountsOfItsLostFirstRecord) {
+  record_update(50s, 1, {.played_count = 60, .skipped_count = 16, .session_age = 10s});
+  store.emplace(directory, StoreLimits{});
+  record_update(70s, 1, {.played_count = 5, .session_age = 30s});
+  nlohmann::json records = find_records(1);
+  nlohmann::json later_records = records;
+  merge_counts(records, first_minute);
+  EXPECT_EQ(records.at(0)["played"], 65);
+  EXPECT_EQ(records.at(0)["skipped"]["deadline"], 16);
+  merge_counts(later_records, first_minute + 1);
+  EXPECT_EQ(later_records.at(0)["played"], 5);
+}
+
+TEST_F(SessionStoreTest, ACrashKeepsTheCurrentMinuteAndNoWriteRepeatsARecord) {
+  for (std::uint32_t process_index = 1; process_index <= 2; ++process_index) {
+    for (const Duration offset : {1s, 3s}) {
+      record_update(process_index * 10s + offset, 1, {.played_count = 30});
+      store->write_records(start_time + process_index * 10s + offset);
+      EXPECT_EQ(find_records(1).size(), process_index);
+    }
+    if (process_index == 2) store->write_records(start_time + 1min);
+    store.emplace(directory, StoreLimits{});
+    ASSERT_EQ(find_records(1).size(), process_index);
+    EXPECT_EQ(find_records(1).back()["played"], 60);
+  }
+}
+
 TEST_F(SessionStoreTest, NamesTheTimeAndTheCauseOfSkips) {
   record_update(10s, 1, {.played_count = 30, .max_delay = 300ms});
   record_update(12s, 1, {.played_count = 5, .skipped_count = 3, .refused_count = 2});
@@ -173,7 +200,7 @@ TEST_F(SessionStoreTest, MergeAddsTheCountsThatACrashHasLost) {
   store.emplace(directory, StoreLimits{});
   record_update(80s, 1, {.played_count = 1});
   nlohmann::json records = find_records(1);
-  merge_counts(records);
+  merge_counts(records, first_minute);
   EXPECT_EQ(records.at(0)["played"], 10);
   EXPECT_EQ(records.at(1)["played"], 201);
   EXPECT_EQ(records.at(1)["skipped"]["deadline"], 3);
@@ -184,7 +211,7 @@ TEST_F(SessionStoreTest, MergeOmitsTheCountsBeforeTheRange) {
   record_update(0s, 1, {.played_count = 10, .skipped_count = 2});
   record_update(60s, 1, {.played_count = 7});
   nlohmann::json records = store->find_records(1, first_minute + 1, first_minute + 1);
-  merge_counts(records);
+  merge_counts(records, first_minute);
   EXPECT_EQ(records.at(0)["played"], 7);
   EXPECT_EQ(records.at(0)["skipped"]["deadline"], 0);
 }
@@ -199,7 +226,7 @@ TEST_F(SessionStoreTest, ReadsAndExpiresTheRecordsOfRelease030) {
   record_update(minute * 1min - start_time, viewer_id, {.played_count = 3});
   store->write_records((minute + 1) * 1min);
   nlohmann::json records = store->find_records(viewer_id, minute, minute);
-  merge_counts(records);
+  merge_counts(records, first_minute);
   ASSERT_EQ(records.size(), 2);
   EXPECT_EQ(records[0], expected_record);
   EXPECT_EQ(records[1]["played"], 3);

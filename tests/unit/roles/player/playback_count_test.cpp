@@ -2,17 +2,76 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "apps/sessions/session_store.h"
+#include "apps/sessions/viewer_meter.h"
 #include "small_cluster.h"
-#include "support/metric_map.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
 
+// The ViewerMeter of each edge of a cluster.
+class EdgeMeters {
+ public:
+  explicit EdgeMeters(SmallCluster& cluster) : cluster_(cluster) {
+    cluster.observe_player = [this](std::uint32_t site_id, const edge::PlayerSample& sample) {
+      get_meter(site_id).add_sample(cluster_.get_time(), sample);
+      max_viewer_count = std::max(max_viewer_count, count_viewers());
+    };
+  }
+  // The totals survive in the edge's files, and what it knows of each player does not.
+  void restart_edge(std::uint32_t site_id) {
+    earlier_totals_.add_totals(take_totals(get_meter(site_id)));
+    meters_.erase(site_id);
+    cluster_.restart_edge(site_id);
+  }
+  [[nodiscard]] sessions::ViewerTotals get_totals(std::optional<std::uint32_t> site_id = {}) {
+    if (site_id) return take_totals(get_meter(*site_id));
+    sessions::ViewerTotals totals = earlier_totals_;
+    for (auto& [id, meter] : meters_) totals.add_totals(take_totals(meter));
+    return totals;
+  }
+  [[nodiscard]] std::uint32_t count_viewers() {
+    std::uint32_t count = 0;
+    for (auto& [id, meter] : meters_) {
+      meter.advance_time(cluster_.get_time());
+      for (const auto& [group, figures] : meter.get_groups()) {
+        count += std::reduce(figures.viewer_counts.begin(), figures.viewer_counts.end()) -
+                 figures.get_viewer_count(sessions::ViewerState::arriving);
+      }
+    }
+    return count;
+  }
+  void expect_counts(const TestNode& player) {
+    EXPECT_EQ(get_totals().played_count, player.played_count);
+    EXPECT_EQ(get_totals().skipped_count, player.skipped_count);
+    EXPECT_EQ(get_totals().skipping_count, player.skipped_count > 0 ? 1 : 0);
+  }
+
+  std::uint32_t max_viewer_count = 0;
+
+ private:
+  sessions::ViewerMeter& get_meter(std::uint32_t site_id) {
+    return meters_.try_emplace(site_id, [](const Address&) { return std::string_view{}; })
+        .first->second;
+  }
+  static sessions::ViewerTotals take_totals(sessions::ViewerMeter& meter) {
+    meter.take_increases();
+    sessions::ViewerTotals totals;
+    for (const auto& [group, figures] : meter.get_groups()) totals.add_totals(figures.totals);
+    return totals;
+  }
+
+  SmallCluster& cluster_;
+  std::map<std::uint32_t, sessions::ViewerMeter> meters_;
+  sessions::ViewerTotals earlier_totals_;
+};
+
 TEST(PlaybackCountTest, LostUpdatesAndRepliesDoNotChangeTheEdgesCounts) {
   SmallCluster cluster{{}, 100, 0};
+  EdgeMeters meters{cluster};
   TestNode& player = cluster.add_player(true);
   TestNode& edge = *cluster.get_edges().front();
   cluster.run_for(3s);
@@ -28,29 +87,23 @@ TEST(PlaybackCountTest, LostUpdatesAndRepliesDoNotChangeTheEdgesCounts) {
   cluster.run_for(5s);
   cluster.set_stopped_track(SmallCluster::track_id);
   cluster.run_for(4s);
-  MetricMap metrics;
-  edge.node->collect_metrics(metrics);
   ASSERT_GT(player.skipped_count, 100);
-  EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
-  EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
+  meters.expect_counts(player);
 }
 
-double get_played_count(const TestNode* edge) {
-  MetricMap metrics;
-  edge->node->collect_metrics(metrics);
-  return metrics.values["edge_player_played_chunks_total"];
-}
-
-// The session records of two edges, as `fogrelay sessions` merges them.
+// The meters of two edges, and their session records as `fogrelay sessions` merges them.
 class SessionCountTest : public testing::Test {
  protected:
   SessionCountTest() {
-    cluster.observe_player = [this](std::uint32_t site_id, const edge::PlayerSample& sample) {
+    cluster.observe_player = [this, observe = cluster.observe_player](
+                                 std::uint32_t site_id, const edge::PlayerSample& sample) {
+      observe(site_id, sample);
       viewer_id = sample.viewer_id;
+      if (sample.update.played_count > 0) reporting_site_ids.insert(site_id);
       stores.at(site_id).record_sample(cluster.get_time().time_since_epoch(), sample);
     };
     cluster.run_for(5s);
-    home_index = get_played_count(edges[0]) > 0 ? 0 : 1;
+    home_index = meters.get_totals(0).played_count > 0 ? 0 : 1;
   }
   static void block_path(const TestNode& sender, TestNode& receiver) {
     receiver.filter_datagram = [&sender](const Address& source, Bytes&) {
@@ -60,13 +113,16 @@ class SessionCountTest : public testing::Test {
   void expect_exact_records() {
     cluster.set_stopped_track(SmallCluster::track_id);
     cluster.run_for(4s);
-    EXPECT_GT(std::min(get_played_count(edges[0]), get_played_count(edges[1])), 0);
+    EXPECT_EQ(reporting_site_ids.size(), 2);
+    meters.expect_counts(player);
+    EXPECT_EQ(meters.max_viewer_count, 1);
+    EXPECT_EQ(meters.count_viewers(), 1);
     nlohmann::json records = nlohmann::json::array();
     for (sessions::SessionStore& store : stores) {
       for (const nlohmann::json& record : store.find_records(viewer_id, 0, 10))
         records.push_back(record);
     }
-    sessions::merge_counts(records);
+    sessions::merge_counts(records, 0);
     int played_count = 0;
     int skipped_count = 0;
     for (const nlohmann::json& record : records) {
@@ -80,9 +136,11 @@ class SessionCountTest : public testing::Test {
   // They are never written.
   std::array<sessions::SessionStore, 2> stores{{{"absent", {}}, {"absent", {}}}};
   SmallCluster cluster{{}, 100, 0, 2};
+  EdgeMeters meters{cluster};
   TestNode& player = cluster.add_player(true);
   std::vector<TestNode*> edges = cluster.get_edges();
-  std::size_t home_index = 0;
+  std::set<std::uint32_t> reporting_site_ids;
+  std::uint32_t home_index = 0;
   std::uint64_t viewer_id = 0;
 };
 
@@ -90,7 +148,6 @@ TEST_F(SessionCountTest, NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost) {
   block_path(*edges[home_index], player);
   cluster.run_for(15s);
   expect_exact_records();
-  EXPECT_EQ(get_played_count(edges[0]) + get_played_count(edges[1]), player.played_count);
 }
 
 TEST_F(SessionCountTest, NewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
@@ -102,7 +159,7 @@ TEST_F(SessionCountTest, NewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
 TEST_F(SessionCountTest, RestartedEdgeDoesNotCountChunksWhoseRepliesWereLost) {
   block_path(*edges[home_index], player);
   cluster.run_for(8s);
-  cluster.restart_edge(home_index);
+  meters.restart_edge(home_index);
   block_path(*edges[1 - home_index], player);
   cluster.run_for(8s);
   expect_exact_records();
@@ -120,7 +177,7 @@ TEST_F(SessionCountTest, RandomOutagesOfEitherDirectionChangeNoCount) {
     cluster.run_for(scale_duration(6s, random.generate_fraction()));
     if (round % 2 == 1)
       edges[0]->filter_datagram = edges[1]->filter_datagram = player.filter_datagram = {};
-    if (round == 6 || round == 13) cluster.restart_edge(round % 2);
+    if (round == 6 || round == 13) meters.restart_edge(round % 2);
   }
   cluster.run_for(10s);
   ASSERT_GT(player.skipped_count, 0);
@@ -129,6 +186,7 @@ TEST_F(SessionCountTest, RandomOutagesOfEitherDirectionChangeNoCount) {
 
 TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
   SmallCluster cluster{{}, 100, 0};
+  EdgeMeters meters{cluster};
   TestNode& player = cluster.add_player(true);
   TestNode& edge = *cluster.get_edges().front();
   cluster.run_for(3s);
@@ -140,11 +198,26 @@ TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
   cluster.run_for(4s);
   cluster.remove_player(player);
   cluster.run_for(1s);
-  MetricMap metrics;
-  edge.node->collect_metrics(metrics);
   ASSERT_GT(player.skipped_count, 0);
-  EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
-  EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
+  meters.expect_counts(player);
+}
+
+TEST(PlaybackCountTest, AnOutageOfTwoMinutesCountsWholeAndAsAnInterruption) {
+  SmallCluster cluster{{}, 100, 0, 3};
+  EdgeMeters meters{cluster};
+  TestNode& player = cluster.add_player(true);
+  cluster.run_for(5s);
+  for (TestNode* edge : cluster.get_edges())
+    edge->filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(2min);
+  for (TestNode* edge : cluster.get_edges()) edge->filter_datagram = {};
+  cluster.run_for(15s);
+  cluster.remove_player(player);
+  cluster.run_for(1s);
+  ASSERT_GT(player.skipped_count, 1000);
+  meters.expect_counts(player);
+  EXPECT_EQ(meters.max_viewer_count, 1);
+  EXPECT_NEAR(meters.get_totals().absence_ms, 118'000, 6000);
 }
 
 // The parameter is the time from the end of an outage until end-match.
@@ -152,6 +225,7 @@ class FinalCountTest : public testing::TestWithParam<Duration> {};
 
 TEST_P(FinalCountTest, EdgesCountTheLastChunksOfAMatch) {
   SmallCluster cluster{{}, 100, 0, 2};
+  EdgeMeters meters{cluster};
   TestNode& player = cluster.add_player(true);
   cluster.run_for(3s);
   player.filter_datagram = [&, end_time = cluster.get_time() + 8s](const Address&, Bytes&) {
@@ -160,17 +234,9 @@ TEST_P(FinalCountTest, EdgesCountTheLastChunksOfAMatch) {
   cluster.run_for(8s + GetParam());
   cluster.advance_match("main", 1);
   cluster.run_for(12s);
-  double played_count = 0;
-  double skipped_count = 0;
-  for (TestNode* edge : cluster.get_edges()) {
-    MetricMap metrics;
-    edge->node->collect_metrics(metrics);
-    played_count += metrics.values["edge_player_played_chunks_total"];
-    skipped_count += metrics.values["edge_player_skipped_chunks_total"];
-  }
   ASSERT_GT(player.skipped_count, 50);
-  EXPECT_EQ(skipped_count, player.skipped_count);
-  EXPECT_EQ(played_count, player.played_count);
+  meters.expect_counts(player);
+  EXPECT_EQ(meters.count_viewers(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, FinalCountTest, testing::Values(-2s, 300ms, 5s));

@@ -115,6 +115,17 @@ TEST(StepDownTest, OnlyAPlayerWithALowerRenditionHoldsKeyframes) {
   EXPECT_LT(measure_max_delay(cluster, *players[0]), 500ms);
 }
 
+TEST(StepDownTest, HeldKeyframeCountsInTheReportedDelay) {
+  SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
+  add_settled_players(cluster);
+  Duration reported_delay{};
+  cluster.observe_player = [&](std::uint32_t /*site_id*/, const edge::PlayerSample& sample) {
+    reported_delay = std::max(reported_delay, sample.update.max_delay);
+  };
+  cluster.run_for(4s);
+  EXPECT_GT(reported_delay, 1s);
+}
+
 TEST(StepDownTest, LowDelaySettingTurnsTheHoldOff) {
   SmallCluster cluster({.low_delay = true}, small_edge_mbps, fog_count, 1, true, make_ladder());
   EXPECT_LT(measure_max_delay(cluster, *add_settled_players(cluster)[0]), 300ms);

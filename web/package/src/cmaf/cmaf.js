@@ -56,6 +56,7 @@ export class FogrelayGateway extends EventTarget {
   #origin = "";
   #maxBitrateKbps;
   #outputOptions;
+  #hasCdn = false;
   #source = UNKNOWN_SOURCE;
   #cdnMaxBitrateKbps = 0;
   /** @type {number[]} */
@@ -86,7 +87,7 @@ export class FogrelayGateway extends EventTarget {
     this.#maxBitrateKbps = options.maxBitrateKbps;
     this.#outputOptions = { stream: options.stream, cdnTimeoutMs, audioCodecs: [], usesRawMpegAudio: false };
     this.#session = new ModuleSession(options, {
-      getOutputOptions: () => ({ ...this.#outputOptions, ...this.#getLimits() }),
+      getOutputOptions: () => this.#getOutputOptions(),
       handleStart: () => {},
       handleMessage: (message) => this.#handleMessage(message),
       handleLoadFailure: ({ name, detail }) => this.#setState(name === "denied" ? name : "connecting", detail),
@@ -165,7 +166,7 @@ export class FogrelayGateway extends EventTarget {
     this.#source = UNKNOWN_SOURCE;
     this.#excludedTrackIds = [];
     this.#leaveToCdn("connecting", "");
-    this.#session.postMessage({ type: "setStream", ...this.#outputOptions, ...this.#getLimits() });
+    this.#session.postMessage({ type: "setStream", ...this.#getOutputOptions() });
   }
 
   getStreams() {
@@ -198,7 +199,12 @@ export class FogrelayGateway extends EventTarget {
   /** @param {string[]} origins */
   #setOrigins(origins) {
     this.#hosts = new CdnHosts(origins);
+    this.#hasCdn = origins.length > 0;
     this.#origin = origins[0] ?? location.origin;
+  }
+
+  #getOutputOptions() {
+    return { ...this.#outputOptions, ...this.#getLimits(), hasCdn: this.#hasCdn };
   }
 
   #getLimits() {
