@@ -12,6 +12,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [chunk-packing](chunk-packing.md): Lossless packing of MPEG-TS by its structure, instead of zstd.
 - [cdn-fallback](cdn-fallback.md): The CDN as the way back, without any edge.
 - [cmaf-loaders](cmaf-loaders.md): Loaders for hls.js, Shaka Player and dash.js, and their stalls.
+- [cmaf-long-sources](cmaf-long-sources.md): Playlists of hours, URIs that are signed anew, and the pacing of whole segments.
 - [cmaf-object-identity](cmaf-object-identity.md): Versions of objects across restarts of a packager, and media that stays on the CDN.
 - [cmaf-push-ingest](cmaf-push-ingest.md): Uploads from a packager, followed by the code that pulls.
 - [cmaf-source-evidence](cmaf-source-evidence.md): When a pulled object is complete, and which run of the packager it belongs to.

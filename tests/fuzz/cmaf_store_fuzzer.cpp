@@ -18,6 +18,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string previous = text.substr(size / 3, size / 2);
   const Bytes difference = encode_document({"/name", text}, previous);
   if (decode_content(parse_document(difference).value(), previous) != text) std::abort();
+  const Bytes compact = encode_compact_document({"/name", text});
+  if (decode_content(parse_document(compact).value(), "") != text) std::abort();
 
   const http::HttpRequest request{.headers = {{"range", "bytes=" + text}}, .target = text};
   std::ignore = create_content_response(cmaf_gateway::parse_object_request(request), "content");

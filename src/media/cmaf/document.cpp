@@ -1,6 +1,7 @@
 #include "media/cmaf/document.h"
 
 #include "base/byte_writer.h"
+#include "media/cmaf/number_differences.h"
 #include "wire/coding/object_record.h"
 
 namespace fogrelay::cmaf {
@@ -9,6 +10,10 @@ namespace {
 constexpr std::size_t min_copy_size = 8;
 // Finds the right line of a playlist, in which the shorter key occurs on every line.
 constexpr std::size_t long_key_size = 128;
+// These bound the work for a long playlist, nearly all of which is copied from its base.
+constexpr std::size_t max_long_key_count = 16384;
+constexpr std::size_t short_key_window_size = 32768;
+constexpr std::uint64_t compact_base_hash = 1;  // Marks the encoding of encode_compact_document.
 
 std::uint64_t hash_content(std::string_view content) { return derive_object_id(content); }
 
@@ -29,7 +34,9 @@ std::optional<std::string_view> read_text(ByteView& input) {
 class OffsetTable {
  public:
   OffsetTable(std::string_view text, std::size_t key_size)
-      : text_{text}, key_size_{key_size}, offsets_(text.size() + 1) {}
+      : text_{text},
+        key_size_{key_size},
+        offsets_(std::min(text.size(), 2 * short_key_window_size) + 1) {}
   std::uint32_t& get_entry(std::size_t offset) {
     return offsets_[std::hash<std::string_view>{}(text_.substr(offset, key_size_)) %
                     offsets_.size()];
@@ -44,12 +51,15 @@ class OffsetTable {
 // Greedy LZ77 of `text` from `start` on.
 void append_operations(Bytes& output, std::string_view text, std::size_t start) {
   std::array tables{OffsetTable{text, long_key_size}, OffsetTable{text, min_copy_size}};
-  std::size_t indexed_size = 0;
+  const std::array<std::size_t, 2> strides{1 + (text.size() / max_long_key_count), 1};
+  std::array<std::size_t, 2> indexed_sizes{};
   std::size_t literal_start = start;
   for (std::size_t position = start; position < text.size();) {
-    for (; indexed_size < position; ++indexed_size) {
-      for (OffsetTable& table : tables)
-        table.get_entry(indexed_size) = static_cast<std::uint32_t>(indexed_size);
+    indexed_sizes[1] =
+        std::max(indexed_sizes[1], position - std::min(position, short_key_window_size));
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      for (std::size_t& size = indexed_sizes[index]; size < position; size += strides[index])
+        tables[index].get_entry(size) = static_cast<std::uint32_t>(size);
     }
     std::size_t copy_size = 0;
     std::size_t copy_offset = 0;
@@ -75,6 +85,18 @@ void append_operations(Bytes& output, std::string_view text, std::size_t start) 
   append_text(output, text.substr(literal_start));
 }
 
+Bytes encode_header(const Document& document, std::uint64_t base_hash) {
+  Bytes output;
+  append_text(output, document.name);
+  const DocumentVersion& version = document.version;
+  for (const std::uint64_t value :
+       {version.sequence, version.part_count, version.previous_part_count,
+        std::uint64_t{version.is_final}, base_hash, hash_content(document.content)}) {
+    append_varint(output, value);
+  }
+  return output;
+}
+
 }  // namespace
 
 bool DocumentVersion::contains_part(std::uint64_t media_sequence,
@@ -92,15 +114,14 @@ std::string format_range_name(std::string_view name, std::uint64_t first, std::u
 }
 
 Bytes encode_document(const Document& document, std::string_view base) {
-  Bytes output;
-  append_text(output, document.name);
-  const DocumentVersion& version = document.version;
-  for (const std::uint64_t value :
-       {version.sequence, version.part_count, version.previous_part_count,
-        std::uint64_t{version.is_final}, hash_content(base), hash_content(document.content)}) {
-    append_varint(output, value);
-  }
+  Bytes output = encode_header(document, hash_content(base));
   append_operations(output, std::string{base} + document.content, base.size());
+  return output;
+}
+
+Bytes encode_compact_document(const Document& document) {
+  Bytes output = encode_header(document, compact_base_hash);
+  append_operations(output, subtract_numbers(document.content), 0);
   return output;
 }
 
@@ -120,7 +141,8 @@ std::optional<EncodedDocument> parse_document(ByteView bytes) {
 std::optional<std::string> decode_content(const EncodedDocument& encoded,
                                           std::string_view previous_content) {
   std::string text;
-  if (encoded.base_hash != hash_content("")) {
+  const bool is_compact = encoded.base_hash == compact_base_hash;
+  if (!is_compact && encoded.base_hash != hash_content("")) {
     if (encoded.base_hash != hash_content(previous_content)) return std::nullopt;
     text = previous_content;
   }
@@ -141,6 +163,7 @@ std::optional<std::string> decode_content(const EncodedDocument& encoded,
       text += text[static_cast<std::size_t>(*offset) + index];
   }
   text.erase(0, base_size);
+  if (is_compact) text = restore_numbers(text);
   if (hash_content(text) != encoded.content_hash) return std::nullopt;
   return text;
 }

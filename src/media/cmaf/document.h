@@ -50,6 +50,9 @@ struct EncodedDocument {
 
 // With an empty `base`, the result can be decoded by itself.
 [[nodiscard]] Bytes encode_document(const Document& document, std::string_view base);
+// The same without a base, and far smaller for a long playlist: the operations give the text of
+// subtract_numbers. Release 0.4.0 cannot decode it, so its record has another object id.
+[[nodiscard]] Bytes encode_compact_document(const Document& document);
 [[nodiscard]] std::optional<EncodedDocument> parse_document(ByteView bytes);
 // Returns nullopt if `encoded` is malformed, or needs another base than `previous_content`.
 [[nodiscard]] std::optional<std::string> decode_content(const EncodedDocument& encoded,

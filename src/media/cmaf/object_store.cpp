@@ -87,6 +87,8 @@ void ObjectStore::handle_timeout(TimePoint now) {
   std::erase_if(documents_, [&](const auto& entry) {
     return now - entry.second.update_time > document_retention;
   });
+  std::erase_if(aliases_,
+                [&](const auto& entry) { return now - entry.second.time > limits_.retention; });
   std::erase_if(parameter_times_,
                 [&](const auto& entry) { return now - entry.second > document_retention; });
 }
@@ -96,7 +98,9 @@ bool ObjectStore::is_run_confirmed(const StoredObject& object) const {
 }
 
 const StoredObject* ObjectStore::find_object(std::string_view name) const {
-  return find_value(objects_, derive_object_id(name));
+  const ObjectId id = derive_object_id(name);
+  const Alias* alias = objects_.contains(id) ? nullptr : find_value(aliases_, id);
+  return find_value(objects_, alias == nullptr ? id : alias->object_id);
 }
 
 const StoredDocument* ObjectStore::find_document(std::string_view name) const {
@@ -133,6 +137,8 @@ bool ObjectStore::add_record(TimePoint now, const ObjectRecord& record) {
       source_.run_id = 0;
       break;
     case RecordKind::padding:
+      if (record.body.size() == sizeof(ObjectId))
+        aliases_[read_big_endian<ObjectId>(record.body.data())] = {record.object_id, now};
       break;
   }
   return true;
@@ -226,6 +232,7 @@ void ObjectStore::replace_bytes(StoredObject& object, std::uint64_t offset) {
 // Discards what arrived before the last gap. An object that was announced since stays expected.
 void ObjectStore::discard_previous_run() {
   if (handle_restart_) handle_restart_();
+  aliases_.clear();
   for (auto& [id, object] : objects_) {
     if (object.gap_count_ != gap_count_) truncate_object(object, 0);
   }
@@ -264,7 +271,8 @@ bool ObjectStore::add_document_part(TimePoint now, const ObjectRecord& record) {
     return true;
   }
   record_parameters(now, encoded->name.substr(0, encoded->name.find('#')));
-  StoredDocument* previous = find_value(documents_, record.object_id);
+  const ObjectId id = derive_object_id(encoded->name);
+  StoredDocument* previous = find_value(documents_, id);
   if (previous != nullptr && encoded->version < previous->version) {
     if (previous->gap_count != gap_count_) {
       discard_previous_run();
@@ -285,12 +293,11 @@ bool ObjectStore::add_document_part(TimePoint now, const ObjectRecord& record) {
       encoded->version == DocumentVersion{} && encoded->name != source_.manifest_path) {
     discard_previous_run();
   }
-  documents_[record.object_id] = {
-      {std::string{encoded->name}, std::move(*content), encoded->version},
-      true,
-      record.is_shared,
-      now,
-      gap_count_};
+  documents_[id] = {{std::string{encoded->name}, std::move(*content), encoded->version},
+                    true,
+                    record.is_shared,
+                    now,
+                    gap_count_};
   return true;
 }
 

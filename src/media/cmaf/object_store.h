@@ -106,6 +106,10 @@ class ObjectStore {
   }
 
  private:
+  struct Alias {
+    ObjectId object_id;
+    TimePoint time;
+  };
   struct BlockEntry {
     TimePoint arrival_time;
     ObjectId object_id;
@@ -131,6 +135,7 @@ class ObjectStore {
   std::function<void()> handle_restart_;
   std::map<ObjectId, StoredObject> objects_;
   std::map<ObjectId, StoredDocument> documents_;
+  std::map<ObjectId, Alias> aliases_;  // By the id of the further name.
   SourceDescription source_;
   std::string source_text_;
   std::uint64_t last_version_ = 0;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <set>
 #include <utility>
 
@@ -123,8 +122,7 @@ void CdnExchange::handle_end(std::string error) {
     if (origins_.size() > 1 && !is_abandoned_)
       return send_request({origins_.begin() + 1, origins_.end()});
   } else if (const std::optional<UrlRewrite>& rewrite = options_.rewrite) {
-    write_bytes(
-        to_byte_view(boost::replace_all_copy(body_, rewrite->old_prefix, rewrite->new_prefix)));
+    write_bytes(to_byte_view(rewrite->rewrite_urls(body_)));
   }
   if (received_body_ != sent_body_) is_abandoned_ = true;
   server_.post([self = shared_from_this(), error] {

@@ -1,6 +1,8 @@
 // Where a gateway passes the requests that its store cannot answer.
 #pragma once
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "media/cmaf_gateway/response_prefix.h"
 
 namespace fogrelay::cmaf_gateway {
@@ -9,6 +11,15 @@ namespace fogrelay::cmaf_gateway {
 struct UrlRewrite {
   std::string old_prefix;
   std::string new_prefix;
+
+  // Also replaces the prefix without its scheme, "//HOST/".
+  [[nodiscard]] std::string rewrite_urls(std::string text) const {
+    boost::replace_all(text, old_prefix, new_prefix);
+    const std::string authority = old_prefix.substr(old_prefix.find(':') + 1);
+    for (const char delimiter : {'\n', '"', '>'})
+      boost::replace_all(text, delimiter + authority, delimiter + new_prefix);
+    return text;
+  }
 };
 
 class CdnForwarder {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
 #include "media/cmaf_gateway/cors.h"
 
 namespace fogrelay::cmaf_gateway {
@@ -132,8 +130,7 @@ ResponseState Gateway::send_document(const OpenRequest& open,
   if (!request.media_sequence && lags_client(document) && proxy_.has_route(open.http_request))
     return ResponseState::missing;
   std::string content = document.content;
-  if (const auto rewrite = find_rewrite(open))
-    boost::replace_all(content, rewrite->old_prefix, rewrite->new_prefix);
+  if (const auto rewrite = find_rewrite(open)) content = rewrite->rewrite_urls(std::move(content));
   open.responder->send(create_content_response(request, std::move(content)));
   return ResponseState::complete;
 }

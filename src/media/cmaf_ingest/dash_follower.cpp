@@ -41,6 +41,9 @@ cmaf::DocumentVersion get_position(const Mpd& mpd, Duration start_time) {
 void DashFollower::handle_manifest(const std::string& text) {
   Mpd mpd = parse_mpd(text);
   remove_external_media(context_, mpd);
+  const std::optional<HttpUrl> location = resolve_http_url(context_.manifest_url, mpd.location);
+  context_.has_absolute_urls |=
+      mpd.location.find("//") != std::string::npos && location && !context_.is_external(*location);
   if (!mpd.is_dynamic) {
     context_.report_error(context_.manifest_url,
                           "the stream is not live: the MPD's type is not \"dynamic\"");
@@ -53,11 +56,10 @@ void DashFollower::handle_manifest(const std::string& text) {
   const cmaf::DocumentVersion position = get_position(mpd, start_time);
   const cmaf::DocumentVersion previous_position =
       std::exchange(context_.manifest_positions[context_.manifest_url.get_path()], position);
-  StartPosition start_position = StartPosition::live_edge;
   if (!std::exchange(availability_start_time_, start_time)) {
-    start_position = context_.choose_start_position(
+    start_position_ = context_.choose_start_position(
         position.sequence == previous_position.sequence && position >= previous_position);
-    if (start_position == StartPosition::next_segment) withheld_text_ = text;
+    if (start_position_ == StartPosition::next_segment) withheld_text_ = text;
   }
   // The description precedes all objects, because its run_id makes viewers discard earlier ones.
   if (const Period* period = mpd.find_last_video_period()) {
@@ -75,7 +77,7 @@ void DashFollower::handle_manifest(const std::string& text) {
   std::set<Key> keys;
   for (const Period& period : mpd.periods) {
     const bool is_new = !periods_.empty() && period.start > periods_.back().start;
-    follow_period(period, is_new ? StartPosition::first_segment : start_position, keys);
+    follow_period(period, is_new ? StartPosition::first_segment : start_position_, keys);
   }
   std::erase_if(followers_, [&](const auto& entry) { return !keys.contains(entry.first); });
   periods_ = std::move(mpd.periods);

@@ -27,6 +27,8 @@ class DashFollower final : public ManifestFollower {
 
   SourceContext& context_;
   std::optional<Duration> availability_start_time_;
+  // Also of later representations, because shaka-packager lists each when it has started.
+  StartPosition start_position_ = StartPosition::live_edge;
   Duration publish_time_{};
   RegressionCheck regression_check_{context_};
   std::optional<std::string> withheld_text_;  // An MPD that may be the previous run's.

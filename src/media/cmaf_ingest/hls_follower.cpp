@@ -73,7 +73,12 @@ void HlsFollower::handle_manifest(const std::string& new_text) {
 }
 
 void HlsFollower::advance_downloads() {
-  for (auto& [uri, follower] : followers_) follower.advance_downloads();
+  const auto reference = std::ranges::find_if(
+      destinations_, [](const auto& entry) { return entry.second.contains(0); });
+  for (auto& [uri, follower] : followers_) {
+    follower.align_sequence(followers_.at(reference->first));
+    follower.advance_downloads();
+  }
 }
 
 }  // namespace fogrelay::cmaf_ingest

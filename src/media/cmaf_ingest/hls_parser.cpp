@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "media/cmaf/decimal.h"
+#include "media/cmaf_ingest/date_time.h"
 #include "media/cmaf_ingest/source_error.h"
 #include "wire/coding/object_record.h"
 
@@ -191,6 +192,8 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
   HlsResource previous_part;
   std::optional<std::string_view> range;
   bool is_gap = false;
+  std::string_view date;  // The last one, and the duration of the segments since.
+  Duration date_offset{};
   for (const Line& line : split_lines(text)) {
     if (read_playlist_tag(line, playlist)) continue;
     if (line.tag.empty()) {
@@ -198,9 +201,13 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
           line.parse_resource(line.value, std::exchange(range, {}), previous_segment);
       previous_segment.is_gap = std::exchange(is_gap, false);
       segment.resource = previous_segment;
+      date_offset += segment.duration;
       playlist.segments.push_back(std::exchange(segment, {.map_index = segment.map_index}));
     } else if (line.tag == "#EXTINF") {
       segment.duration = line.parse_duration(line.value);
+    } else if (line.tag == "#EXT-X-PROGRAM-DATE-TIME") {
+      date = line.value;
+      date_offset = 0s;
     } else if (line.tag == "#EXT-X-BYTERANGE") {
       range = line.value;
     } else if (line.tag == "#EXT-X-GAP") {
@@ -221,6 +228,7 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
   if (playlist.target_duration == 0s)
     throw SourceError{"the media playlist has no #EXT-X-TARGETDURATION"};
   playlist.segments.push_back(std::move(segment));
+  if (const auto time = parse_date_time(date)) playlist.end_date = *time + date_offset;
   return playlist;
 }
 

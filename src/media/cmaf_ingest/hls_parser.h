@@ -43,6 +43,8 @@ struct MediaPlaylist {
   std::vector<HlsSegment> segments;  // The last one is incomplete, and may have no part.
   std::vector<HlsResource> maps;     // The initialization segments.
   std::optional<HlsResource> hinted_part;
+  // At the end of the last complete segment, since the Unix epoch, if the playlist has dates.
+  std::optional<Duration> end_date;
   Duration target_duration{};
   std::optional<Duration> part_target;
   bool can_block_reload = false;

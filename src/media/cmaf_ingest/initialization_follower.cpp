@@ -80,8 +80,17 @@ void InitializationFollower::handle_response() {
   // The object of a byte range also has the media, so it is as new as the last segment.
   if (confirmed_count_ == 0 && !options_.size)
     evidence_.min_modification_time = response.modification_time;
-  confirmed_count_ = reload_count_;
   reload_time_ = context_.now + reload_interval;
+  // A restarted packager replaces its initialization segments one after the other. One with the
+  // previous run's bytes is valid only once media of this run has arrived for it.
+  const std::uint32_t checksum = extend_checksum(initial_checksum, to_byte_view(content));
+  const std::optional<Fingerprint> old = context_.fingerprints.find_fingerprint(name_);
+  if (old && old->run_index < context_.run_index && old->checksum == checksum) {
+    evidence_.add_modification_time(context_.previous_run_modification_time);
+    if (requested_count_ == 0 || reload_count_ < requested_count_) return;
+  }
+  confirmed_count_ = reload_count_;
+  context_.fingerprints.add_fingerprint(name_, {context_.run_index, content.size(), checksum});
   context_.multiplexer.publish_document({name_, content}, {},
                                         context_.get_expiry_time(reload_interval));
 }

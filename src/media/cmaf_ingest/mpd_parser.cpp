@@ -1,11 +1,11 @@
 #include "media/cmaf_ingest/mpd_parser.h"
 
 #include <cmath>
-#include <ctime>
 #include <pugixml.hpp>
 #include <regex>
 
 #include "media/cmaf/decimal.h"
+#include "media/cmaf_ingest/date_time.h"
 #include "media/cmaf_ingest/source_error.h"
 #include "wire/coding/object_record.h"
 
@@ -68,26 +68,11 @@ std::optional<Duration> read_duration(pugi::xml_attribute attribute) {
   return clamp_seconds((day_count * 86400) + (values[3] * 3600) + (values[4] * 60) + values[5]);
 }
 
-const std::regex& get_time_pattern() {
-  static const std::regex pattern{
-      R"((\d{4})-(\d\d)-(\d\d)T(\d\d):(\d\d):(\d\d\.?\d*)(?:Z|([+-]\d\d):?(\d\d))?)"};
-  return pattern;
-}
-
-bool is_time(const std::string& text) {
-  return text.size() <= max_time_text_size && std::regex_match(text, get_time_pattern());
-}
-
 Duration read_time(pugi::xml_attribute attribute) {
   if (!attribute) return {};
-  const std::vector<double> values =
-      match_numbers(attribute, get_time_pattern(), "2030-06-30T18:00:00Z");
-  std::tm date{.tm_mday = static_cast<int>(values[2]),
-               .tm_mon = static_cast<int>(values[1]) - 1,
-               .tm_year = static_cast<int>(values[0]) - 1900};
-  const double minute_count =
-      ((values[3] - values[6]) * 60) + values[4] - std::copysign(values[7], values[6]);
-  return clamp_seconds(static_cast<double>(timegm(&date)) + (minute_count * 60) + values[5]);
+  if (const std::optional<Duration> time = parse_date_time(attribute.value())) return *time;
+  throw SourceError{"{}=\"{}\" is invalid: expected a value such as 2030-06-30T18:00:00Z",
+                    attribute.name(), attribute.value()};
 }
 
 // "INF" permits a request at any time, and does not state that a segment is sent in chunks.
@@ -295,12 +280,11 @@ Mpd parse_mpd(std::string_view text) {
           read_time(root.attribute("availabilityStartTime")),
           read_time(root.attribute("publishTime"))};
   for (const pugi::xml_node timing : root.children("UTCTiming")) {
-    // Players ignore an invalid value too.
-    if (std::string_view{timing.attribute("schemeIdUri").value()}.starts_with(
-            "urn:mpeg:dash:utc:direct:") &&
-        is_time(timing.attribute("value").value()))
-      mpd.current_time = read_time(timing.attribute("value"));
+    const std::string_view scheme = timing.attribute("schemeIdUri").value();
+    if (scheme.starts_with("urn:mpeg:dash:utc:direct:"))
+      mpd.current_time = parse_date_time(timing.attribute("value").value());
   }
+  mpd.location = root.child("Location").child_value();
   Duration previous_end{};
   for (const pugi::xml_node element : root.children("Period")) {
     Period period{.id = read_text(element.attribute("id")),

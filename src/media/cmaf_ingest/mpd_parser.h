@@ -78,6 +78,7 @@ struct Mpd {
   Duration availability_start_time{};  // These three are since the Unix epoch.
   Duration publish_time{};
   std::optional<Duration> current_time;  // Of a UTCTiming element that states it.
+  std::string location;                  // Where players reload the MPD, if that is stated.
   std::vector<Period> periods;           // Each has a video or an omission_cause.
 
   [[nodiscard]] const Period* find_last_video_period() const;

@@ -23,6 +23,7 @@ struct Fingerprint {
 class ObjectFingerprints {
  public:
   void add_fingerprint(std::string_view name, const Fingerprint& fingerprint) {
+    newest_time_ = std::max(newest_time_, fingerprint.modification_time);
     const ObjectId id = derive_object_id(name);
     if (fingerprints_.insert_or_assign(id, fingerprint).second) ids_.push_back(id);
     if (ids_.size() <= max_count) return;
@@ -35,11 +36,16 @@ class ObjectFingerprints {
     return entry == fingerprints_.end() ? std::nullopt : std::optional{entry->second};
   }
 
+  [[nodiscard]] std::optional<Duration> get_newest_modification_time() const {
+    return newest_time_;
+  }
+
  private:
   static constexpr std::size_t max_count = 32768;  // About 3 MB.
 
   std::map<ObjectId, Fingerprint> fingerprints_;
   std::deque<ObjectId> ids_;  // Oldest first.
+  std::optional<Duration> newest_time_;
 };
 
 }  // namespace fogrelay::cmaf_ingest

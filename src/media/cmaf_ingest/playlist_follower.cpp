@@ -9,6 +9,8 @@ namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration refusal_timeout = 2s;
+constexpr Duration date_tolerance = 100ms;
+constexpr Duration alias_duration = 30s;  // A viewer keeps an object that long.
 constexpr Duration download_poll_interval = 200ms;
 
 // That of the previous segment, while the segment at `sequence` is incomplete.
@@ -59,6 +61,15 @@ void PlaylistFollower::advance_downloads() {
     context_.check_progress(url_, "the playlist", version_time_, playlist_->target_duration);
 }
 
+void PlaylistFollower::align_sequence(const PlaylistFollower& reference) {
+  if (!playlist_ || !reference.playlist_ || !playlist_->end_date ||
+      !reference.playlist_->end_date ||
+      std::chrono::abs(*playlist_->end_date - *reference.playlist_->end_date) > date_tolerance)
+    return;
+  sequence_offset_ =
+      reference.playlist_->get_version().sequence - playlist_->get_version().sequence;
+}
+
 bool PlaylistFollower::is_refused() const {
   return context_.now - response_time_ > refusal_timeout;
 }
@@ -93,6 +104,7 @@ void PlaylistFollower::handle_playlist(std::string_view text) {
   regression_check_.handle_newest_manifest();
   const bool has_advanced = !playlist_ || version > playlist_->get_version();
   is_withheld_ &= !has_advanced;
+  publish_aliases(playlist);
   update_position(playlist);
   while (position_.sequence <= version.sequence) {
     const HlsSegment& segment = playlist.segments[position_.sequence - playlist.first_sequence];
@@ -101,6 +113,7 @@ void PlaylistFollower::handle_playlist(std::string_view text) {
     position_ = {position_.sequence + 1};
   }
   if (!tasks_.empty() && tasks_.back().kind == TaskKind::playlist) tasks_.pop_back();
+  add_initialization_task(playlist, playlist.segments.back());
   if (!is_withheld_) {
     tasks_.push_back({.kind = TaskKind::playlist,
                       .sequence = version.sequence,
@@ -154,6 +167,7 @@ void PlaylistFollower::set_position(const MediaPlaylist& playlist, StartPosition
   for (const Task& task : std::exchange(tasks_, {}))
     context_.multiplexer.cancel_object(task.url.target);
   map_.reset();
+  carried_objects_.clear();
   started_sequence_.reset();
   is_withheld_ = position == StartPosition::next_segment;
   const cmaf::DocumentVersion version = playlist.get_version();
@@ -168,8 +182,6 @@ void PlaylistFollower::set_position(const MediaPlaylist& playlist, StartPosition
   } else if (!playlist.part_target && complete_count > 0 && !is_withheld_) {
     --position_.sequence;
   }
-  if (position_.sequence >= version.sequence)
-    add_initialization_task(playlist, playlist.segments.back());
 }
 
 void PlaylistFollower::add_segment_tasks(const MediaPlaylist& playlist, const HlsSegment& segment) {
@@ -216,12 +228,11 @@ void PlaylistFollower::announce_hint(const MediaPlaylist& playlist) {
 void PlaylistFollower::add_media_task(TaskKind kind, const MediaPlaylist& playlist,
                                       const HlsResource& resource) {
   if (resource.is_gap) return;
-  // Renditions have equal sequence numbers, but a playlist need not state any time.
   Task task{kind,
             context_.resolve_any_url(url_, resource.uri),
             resource,
             position_.sequence,
-            {std::chrono::seconds{position_.sequence % (1ULL << 40)},
+            {{},
              estimate_duration(playlist, position_.sequence),
              playlist.part_target.value_or(playlist.target_duration)}};
   if (context_.is_external(task.url)) {
@@ -235,6 +246,11 @@ void PlaylistFollower::add_media_task(TaskKind kind, const MediaPlaylist& playli
     context_.multiplexer.announce_object(task.url.target, destination_);
   }
   if (task.url.target == hinted_name_) hinted_name_.clear();
+  carried_objects_.push_back(
+      {{position_.sequence, kind == TaskKind::part ? position_.part_index : SIZE_MAX},
+       context_.now,
+       task.url.target,
+       task.url.target});
   tasks_.push_back(std::move(task));
 }
 
@@ -246,7 +262,7 @@ bool PlaylistFollower::advance_task(Task& task) {
   }
   if (task.kind == TaskKind::external) {
     if (std::exchange(started_sequence_, task.sequence) != task.sequence)
-      context_.skip_segment(destination_, task.segment_start, describe_external_url(task.url),
+      context_.skip_segment(destination_, get_segment_start(task), describe_external_url(task.url),
                             task.is_in_break);
     return true;
   }
@@ -291,8 +307,36 @@ void PlaylistFollower::start_download(const Task& task) {
 void PlaylistFollower::start_segment(const Task& task) {
   if (started_sequence_ >= task.sequence) return;
   started_sequence_ = task.sequence;
-  context_.multiplexer.start_segment(destination_, task.segment_start);
+  context_.multiplexer.start_segment(destination_, get_segment_start(task));
   context_.multiplexer.start_range(task.url.target, task.resource.offset);
+}
+
+// A playlist need not state any time, so the sequence number is the media time.
+SegmentStart PlaylistFollower::get_segment_start(const Task& task) const {
+  SegmentStart start = task.segment_start;
+  start.media_time = std::chrono::seconds{(task.sequence + sequence_offset_) % (1ULL << 40)};
+  return start;
+}
+
+// A source may sign its URIs anew for each playlist. The media sequence number shows that they name
+// the same objects.
+void PlaylistFollower::publish_aliases(const MediaPlaylist& playlist) {
+  while (!carried_objects_.empty() && context_.now - carried_objects_.front().time > alias_duration)
+    carried_objects_.pop_front();
+  for (auto& [position, time, name, alias] : carried_objects_) {
+    const std::uint64_t index = position.sequence - playlist.first_sequence;
+    if (index >= playlist.segments.size()) continue;
+    const HlsSegment& segment = playlist.segments[index];
+    const std::optional<HlsResource> resource = position.part_index < segment.parts.size()
+                                                    ? segment.parts[position.part_index]
+                                                : position.part_index == SIZE_MAX ? segment.resource
+                                                                                  : std::nullopt;
+    if (!resource || resource->uri.find('?') == std::string::npos) continue;
+    const HttpUrl url = context_.resolve_any_url(url_, resource->uri);
+    if (!context_.is_external(url) && url.get_path() == name.substr(0, name.find('?')) &&
+        std::exchange(alias, url.target) != url.target)
+      context_.multiplexer.publish_alias(url.target, name, destination_);
+  }
 }
 
 // The previous initialization segment is still repeated, for players that are behind.

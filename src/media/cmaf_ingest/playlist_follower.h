@@ -22,6 +22,9 @@ class PlaylistFollower {
         is_subtitles_{is_subtitles} {}
 
   void advance_downloads();
+  // Media sequence numbers may differ between playlists, but switch points must not. Adopts the
+  // numbers of `reference` if both playlists end at the same date.
+  void align_sequence(const PlaylistFollower& reference);
   // The source answers each reload with a status of 400 to 499, as for an expired session.
   [[nodiscard]] bool is_refused() const;
 
@@ -39,14 +42,20 @@ class PlaylistFollower {
     HttpUrl url;
     HlsResource resource;
     std::uint64_t sequence = 0;
-    SegmentStart segment_start;
-    bool is_in_break = false;  // Only for an external segment.
+    SegmentStart segment_start;  // Without the media time.
+    bool is_in_break = false;    // Only for an external segment.
     cmaf::Document playlist;
   };
   // The next segment or part that has no task.
   struct Position {
     std::uint64_t sequence = 0;
     std::size_t part_index = 0;
+  };
+  struct CarriedObject {
+    Position position;  // The part's index is SIZE_MAX for a segment.
+    TimePoint time;
+    std::string name;
+    std::string alias;  // The name in the last playlist.
   };
   struct Composition {
     Task task;
@@ -66,6 +75,8 @@ class PlaylistFollower {
   [[nodiscard]] bool advance_task(Task& task);  // Returns true once it is done.
   void start_download(const Task& task);
   void start_segment(const Task& task);
+  [[nodiscard]] SegmentStart get_segment_start(const Task& task) const;
+  void publish_aliases(const MediaPlaylist& playlist);
   void follow_initialization(const Task& task);
   [[nodiscard]] TimePoint get_expiry_time() const;
   [[nodiscard]] bool advance_composition(Composition& composition);
@@ -86,6 +97,7 @@ class PlaylistFollower {
   bool is_withheld_ = false;                // The newest version may be the previous run's.
   RegressionCheck regression_check_{context_};
 
+  std::uint64_t sequence_offset_ = 0;  // To the reference playlist, modulo 2^64.
   Position position_;
   std::optional<HlsResource> map_;
   RunEvidence evidence_;
@@ -101,6 +113,7 @@ class PlaylistFollower {
   std::uint64_t parts_sequence_ = 0;
   std::string range_object_name_;  // Of the last byte range.
   std::list<Composition> compositions_;
+  std::deque<CarriedObject> carried_objects_;  // Those that viewers still have, oldest first.
 };
 
 }  // namespace fogrelay::cmaf_ingest

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration max_backlog = 3s;  // Or one segment, if that is longer.
 constexpr std::size_t measured_segment_count = 4;
 constexpr double catch_up_ratio = 1.05;  // For a source that exceeds its declared rate.
+constexpr Duration segment_burst_duration = 30ms;
 constexpr Duration heartbeat_interval = 100ms;
 constexpr Duration padding_interval = 200ms;  // A viewer uses the CDN after a silence of 1 s.
 constexpr Duration delivery_tolerance = 300ms;
@@ -46,10 +47,10 @@ void RecordPacer::add_end_record(Bytes record) {
 }
 
 void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
+  delivery_interval_ = start.delivery_interval;
   update_rate(now);
   if (segments_.size() == measured_segment_count) segments_.pop_front();
   segments_.push_back({.duration = start.duration});
-  delivery_interval_ = start.delivery_interval;
   const bool is_late =
       static_cast<double>(queued_size_) >
       bucket_.get_rate() *
@@ -82,8 +83,10 @@ void RecordPacer::release_records(TimePoint now) {
   // delay a low-latency stream for a minute.
   const bool is_paced =
       segments_.size() == measured_segment_count || delivery_interval_ > record_burst_duration;
-  for (; !queue_.empty() && bucket_.get_token_count(now) > 0; queue_.pop_front()) {
+  for (; !queue_.empty(); queue_.pop_front()) {
     Entry& entry = queue_.front();
+    // The end of an object has no body, and does not wait for the rate.
+    if (bucket_.get_token_count(now) <= 0 && entry.record.size() > max_record_header_size) break;
     if (is_paced) bucket_.consume_tokens(now, static_cast<double>(entry.record.size()));
     queued_size_ -= entry.record.size();
     entry.fields.bytes = entry.record;
@@ -106,10 +109,12 @@ void RecordPacer::update_rate(TimePoint now) {
     total.size += segment.size;
     total.duration += segment.duration;
   }
-  if (total.duration <= 0s) return;
-  const double rate =
-      std::max(declared_rate_, catch_up_ratio * total.size / to_seconds(total.duration));
-  bucket_.set_limits(now, rate, rate * to_seconds(record_burst_duration));
+  const double mean_rate = total.duration > 0s ? total.size / to_seconds(total.duration) : 0;
+  const double rate = std::max(declared_rate_, catch_up_ratio * mean_rate);
+  // A burst saves a whole segment little time, and overflows the queue of a viewer's line.
+  const Duration burst_duration =
+      delivery_interval_ > record_burst_duration ? segment_burst_duration : record_burst_duration;
+  bucket_.set_limits(now, rate, rate * to_seconds(burst_duration));
 }
 
 }  // namespace fogrelay::cmaf_ingest

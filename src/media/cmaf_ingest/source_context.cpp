@@ -21,7 +21,8 @@ HttpUrl SourceContext::resolve_any_url(const HttpUrl& base, const std::string& r
     throw SourceError{"expected an HTTP URL of at most {} bytes, not \"{}\"", max_object_name_size,
                       reference.substr(0, reference.find('?'))};
   }
-  has_absolute_urls |= http_client::has_http_scheme(reference) && !is_external(*url);
+  has_absolute_urls |= (http_client::has_http_scheme(reference) || reference.starts_with("//")) &&
+                       !is_external(*url);
   return *url;
 }
 

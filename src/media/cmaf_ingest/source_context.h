@@ -53,9 +53,10 @@ struct SourceContext {
   TimePoint error_time = infinite_past;
   std::string
       stall;  // Describes an audio or video that has stopped. Followers set it in each pass.
-  // These three outlast a restart. Each position is the end of a manifest's media, by its path.
+  // These four outlast a restart. Each position is the end of a manifest's media, by its path.
   std::uint64_t run_index = 0;
   ObjectFingerprints fingerprints;
+  std::optional<Duration> previous_run_modification_time;  // Of its newest object.
   std::map<std::string, cmaf::DocumentVersion> manifest_positions;
 
   // These two throw SourceError for an invalid URL, and the second for one on another host.

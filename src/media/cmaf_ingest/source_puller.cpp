@@ -65,6 +65,7 @@ void SourcePuller::advance_downloads() {
     // A restart changes several initialization segments and manifests, one after the other.
     restart_count_ += context_.multiplexer.restart_source() ? 1 : 0;
     ++context_.run_index;
+    context_.previous_run_modification_time = context_.fingerprints.get_newest_modification_time();
   }
   context_.multiplexer.release_records();
 }

@@ -8,8 +8,10 @@
 namespace fogrelay::cmaf_ingest {
 namespace {
 
-// In bytes per second. Playlists with a long window are repeated less often than every segment.
-constexpr double repetition_rate = 6000;
+// Larger documents are repeated within a budget, and so less often than every segment.
+constexpr std::size_t max_small_document_size = 8192;
+constexpr double compact_repetition_rate = 6000;  // These two are in bytes per second.
+constexpr double plain_repetition_rate = 3000;
 constexpr double repetition_burst_size = 48000;
 constexpr Duration deferral_timeout = 500ms;
 
@@ -20,8 +22,9 @@ bool includes_track(const Destination& destination, std::size_t track_index) {
 }  // namespace
 
 void TrackMultiplexer::add_track(Bitrate declared_rate, RecordPacer::InputHandler handle_input) {
-  tracks_.push_back(
-      {{declared_rate, std::move(handle_input)}, {repetition_rate, repetition_burst_size}});
+  tracks_.push_back({{declared_rate, std::move(handle_input)},
+                     {{compact_repetition_rate, repetition_burst_size}},
+                     {{plain_repetition_rate, repetition_burst_size}}});
 }
 
 void TrackMultiplexer::announce_object(const std::string& name, const Destination& destination) {
@@ -63,15 +66,21 @@ void TrackMultiplexer::cancel_object(const std::string& name) {
   open_objects_.erase(name);
 }
 
+void TrackMultiplexer::publish_alias(const std::string& alias, const std::string& name,
+                                     const Destination& destination) {
+  std::array<std::uint8_t, sizeof(ObjectId)> body{};
+  write_big_endian(body.data(), derive_object_id(alias));
+  send_record(destination, {RecordKind::padding, derive_object_id(name), 0, body});
+}
+
 void TrackMultiplexer::start_segment(const Destination& destination, const SegmentStart& start) {
   if (destination.empty()) return;
   delivery_interval_ = start.delivery_interval;
-  if (start.media_time > media_time_) {
-    // A track that has missed the previous segment has stalled, so it does not wait.
-    for (Track& track : tracks_) {
-      if (track.media_time == media_time_) track.deferral_start_time = now_;
-    }
-    media_time_ = start.media_time;
+  const Duration media_time = std::ranges::max_element(tracks_, {}, &Track::media_time)->media_time;
+  // A track that has missed the previous segment has stalled, so it does not wait.
+  for (Track& track : tracks_) {
+    if (start.media_time > media_time && track.media_time == media_time)
+      track.deferral_start_time = now_;
   }
   for (const std::size_t index : destination) {
     Track& track = tracks_[index];
@@ -95,9 +104,11 @@ void TrackMultiplexer::publish_document(cmaf::Document document, const Destinati
   entry.expiry_time = expiry_time;
   if (entry.document.content == document.content && !entry.is_withdrawn) return;
   const std::string_view base = entry.is_withdrawn ? std::string_view{} : entry.document.content;
+  const bool is_compact = base.empty() && document.content.size() > max_small_document_size;
   send_record(destination, {.kind = RecordKind::document,
-                            .object_id = derive_object_id(document.name),
-                            .body = encode_document(document, base),
+                            .object_id = is_compact ? 0 : derive_object_id(document.name),
+                            .body = is_compact ? encode_compact_document(document)
+                                               : encode_document(document, base),
                             .is_last = true});
   entry = {.document = std::move(document), .destination = destination, .expiry_time = expiry_time};
 }
@@ -126,10 +137,9 @@ void TrackMultiplexer::repeat_documents() {
 bool TrackMultiplexer::restart_source() {
   open_objects_.clear();
   documents_.clear();
-  media_time_ = Duration::min();
   for (Track& track : tracks_) {
     end_deferral(track);
-    track.media_time = media_time_;
+    track.media_time = Duration::min();
     if (has_run_content_) track.pacer.restart_source(now_);
   }
   return std::exchange(has_run_content_, false);
@@ -215,26 +225,48 @@ void TrackMultiplexer::repeat_state(std::size_t track_index, bool ignores_budget
                           .body = to_byte_view(name),
                           .is_shared = object.destination.empty()});
   }
-  for (std::size_t count = 0; count < documents_.size(); ++count) {
-    if (!ignores_budget && track.repetition_budget.get_token_count(now_) <= 0) return;
-    const auto next = documents_.upper_bound(track.last_repeated_name);
-    auto& [name, entry] = next == documents_.end() ? *documents_.begin() : *next;
-    track.last_repeated_name = name;
+  for (auto& [name, entry] : documents_) {
     if (!includes_track(entry.destination, track_index)) continue;
     if (entry.is_withdrawn) {
       send_to_track(track, {.kind = RecordKind::cancellation,
                             .object_id = derive_object_id(name),
                             .is_shared = entry.destination.empty()});
-      continue;
+    } else if (entry.document.content.size() <= max_small_document_size) {
+      send_snapshot(track, entry, /*is_compact=*/false);
     }
-    if (entry.snapshot.empty()) entry.snapshot = encode_document(entry.document, "");
-    track.repetition_budget.consume_tokens(now_, static_cast<double>(entry.snapshot.size()));
-    send_to_track(track, {.kind = RecordKind::document,
-                          .object_id = derive_object_id(name),
-                          .body = entry.snapshot,
-                          .is_last = true,
-                          .is_shared = entry.destination.empty()});
   }
+  repeat_large_documents(track_index, /*is_compact=*/true, ignores_budget);
+  repeat_large_documents(track_index, /*is_compact=*/false, /*ignores_budget=*/false);
+}
+
+void TrackMultiplexer::repeat_large_documents(std::size_t track_index, bool is_compact,
+                                              bool ignores_budget) {
+  Track& track = tracks_[track_index];
+  auto& [budget, last_name] = is_compact ? track.compact_repetition : track.plain_repetition;
+  for (std::size_t count = 0; count < documents_.size(); ++count) {
+    if (!ignores_budget && budget.get_token_count(now_) <= 0) return;
+    const auto next = documents_.upper_bound(last_name);
+    auto& [name, entry] = next == documents_.end() ? *documents_.begin() : *next;
+    last_name = name;
+    if (includes_track(entry.destination, track_index) && !entry.is_withdrawn &&
+        entry.document.content.size() > max_small_document_size)
+      budget.consume_tokens(now_, static_cast<double>(send_snapshot(track, entry, is_compact)));
+  }
+}
+
+std::size_t TrackMultiplexer::send_snapshot(Track& track, PublishedDocument& entry,
+                                            bool is_compact) {
+  Bytes& snapshot = is_compact ? entry.compact_snapshot : entry.snapshot;
+  if (snapshot.empty()) {
+    snapshot =
+        is_compact ? encode_compact_document(entry.document) : encode_document(entry.document, "");
+  }
+  send_to_track(track, {.kind = RecordKind::document,
+                        .object_id = is_compact ? 0 : derive_object_id(entry.document.name),
+                        .body = snapshot,
+                        .is_last = true,
+                        .is_shared = entry.destination.empty()});
+  return snapshot.size();
 }
 
 }  // namespace fogrelay::cmaf_ingest

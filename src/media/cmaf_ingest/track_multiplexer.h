@@ -30,6 +30,9 @@ class TrackMultiplexer {
                 const CopySource& source);
   void end_object(const std::string& name, std::uint64_t size);
   void cancel_object(const std::string& name);
+  // Viewers may request the object `name` as `alias` too.
+  void publish_alias(const std::string& alias, const std::string& name,
+                     const Destination& destination);
 
   void start_segment(const Destination& destination, const SegmentStart& start);
   // The same for a segment that stays on the CDN. Viewers keep their admission and can join.
@@ -57,10 +60,14 @@ class TrackMultiplexer {
   [[nodiscard]] std::uint64_t get_discarded_size() const;
 
  private:
+  struct Repetition {
+    TokenBucket budget;
+    std::string last_name;
+  };
   struct Track {
     RecordPacer pacer;
-    TokenBucket repetition_budget;
-    std::string last_repeated_name;
+    Repetition compact_repetition;
+    Repetition plain_repetition;            // For players of release 0.4.0.
     Duration media_time = Duration::min();  // Of the last segment.
     // Set while another track has started a segment and this one has not. Shared records wait, so
     // that they follow the switch point in both, and a switch neither loses nor repeats one.
@@ -70,7 +77,8 @@ class TrackMultiplexer {
   struct PublishedDocument {
     cmaf::Document document;
     Destination destination;
-    Bytes snapshot;  // The encoding without a base. Empty until it is needed.
+    Bytes snapshot;  // These two are encodings without a base. Empty until they are needed.
+    Bytes compact_snapshot;
     TimePoint expiry_time = infinite_future;
     bool is_withdrawn = false;
   };
@@ -88,6 +96,8 @@ class TrackMultiplexer {
   void send_to_track(Track& track, ObjectRecord record);
   void end_deferral(Track& track);
   void repeat_state(std::size_t track_index, bool ignores_budget);
+  void repeat_large_documents(std::size_t track_index, bool is_compact, bool ignores_budget);
+  std::size_t send_snapshot(Track& track, PublishedDocument& entry, bool is_compact);  // Its size.
 
   std::vector<Track> tracks_;
   std::map<std::string, OpenObject> open_objects_;
@@ -97,7 +107,6 @@ class TrackMultiplexer {
   bool has_carried_video_ = false;
   bool has_run_content_ = true;  // At first, viewers may have that of another origin.
   Duration delivery_interval_{};
-  Duration media_time_ = Duration::min();  // Of the last segment of any track.
 };
 
 }  // namespace fogrelay::cmaf_ingest

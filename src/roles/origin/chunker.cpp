@@ -10,7 +10,7 @@
 namespace fogrelay::origin {
 namespace {
 
-// A player requests a part only after its playlist, so a playlist does not wait for a full chunk.
+// A player waits for the end of a playlist or segment, so that does not wait for a full chunk.
 // The delay lets the playlists of one moment share a chunk.
 constexpr Duration document_flush_delay = 40ms;
 constexpr std::size_t max_end_offset_count = 63;  // The bits of frame_end_mask above bit 0.
@@ -90,7 +90,7 @@ void Chunker::add_record(TimePoint arrival_time, const InputData& input,
     emit_draft(arrival_time, handle_draft);
   }
   append_object_record(draft_.payload, record);
-  if (record.kind == RecordKind::document && record.is_last) {
+  if (record.is_last) {
     flush_time_ = std::min(flush_time_, arrival_time + document_flush_delay);
   }
 }

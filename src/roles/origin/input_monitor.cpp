@@ -37,6 +37,8 @@ void InputMonitor::add_input(TimePoint now, const InputData& input) {
     previous_segment_window_count_ = std::exchange(segment_window_count_, 0);
   damage_mask_ |= input.is_damaged ? 1 : 0;
   metrics_.byte_count += static_cast<double>(input.bytes.size());
+  if (is_cmaf() && input.is_random_access) measure_segment(now);
+  segment_size_ += input.bytes.size();
   if (now < window_start_time_) return;
   window_size_ += input.bytes.size();
   meter_.add_input(now, input.bytes.size());
@@ -44,7 +46,7 @@ void InputMonitor::add_input(TimePoint now, const InputData& input) {
 
 void InputMonitor::restart_comparison() {
   compared_window_count_ = -1;
-  meter_ = {};
+  meter_ = segment_meter_ = {};
 }
 
 void InputMonitor::update_rates(TimePoint now) {
@@ -77,15 +79,28 @@ Duration InputMonitor::get_jitter_allowance() const {
   return get_backlog_budget(settings) - get_stream_backlog_limit(settings);
 }
 
+void InputMonitor::measure_segment(TimePoint end_time) {
+  constexpr int sample_count = 32;
+  const std::size_t size = std::exchange(segment_size_, 0);
+  const std::optional<TimePoint> start_time = std::exchange(segment_start_time_, end_time);
+  for (int index = 0; start_time && index < sample_count; ++index) {
+    segment_meter_.add_input(*start_time + ((end_time - *start_time) * index / sample_count),
+                             size / sample_count);
+  }
+}
+
 void InputMonitor::measure_contract(TimePoint now) {
   const StreamContract& contract = track_.contract;
   meter_.remove_expired_samples(now);
+  segment_meter_.remove_expired_samples(now);
   metrics_.required_buffer_size =
       meter_.get_required_buffer_size(contract.mean_rate.get_bytes_per_second());
-  metrics_.required_rate = meter_.get_required_rate(
-      static_cast<double>(contract.buffer_size.value_or(0)),
-      contract.buffer_size ? get_jitter_allowance()
-                           : get_stream_backlog_limit(config_.cluster->settings));
+  metrics_.required_rate =
+      (is_cmaf() ? segment_meter_ : meter_)
+          .get_required_rate(static_cast<double>(contract.buffer_size.value_or(0)),
+                             contract.buffer_size
+                                 ? get_jitter_allowance()
+                                 : get_stream_backlog_limit(config_.cluster->settings));
 }
 
 std::optional<std::string> InputMonitor::describe_excess() const {

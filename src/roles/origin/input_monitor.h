@@ -41,6 +41,7 @@ class InputMonitor {
   [[nodiscard]] Duration get_jitter_allowance() const;
   [[nodiscard]] bool is_cmaf() const { return config_.get_format(track_) == TrackFormat::cmaf; }
   [[nodiscard]] double get_recent_rate(TimePoint now) const;
+  void measure_segment(TimePoint end_time);
   void measure_contract(TimePoint now);
   [[nodiscard]] std::optional<std::string> describe_excess() const;
   void update_alarm(TimePoint now);
@@ -61,6 +62,10 @@ class InputMonitor {
   std::int64_t compared_window_count_ = 0;  // Whole windows under the current contract.
   std::optional<TimePoint> excess_time_;    // The alarm is raised while this is set.
   ContractMeter meter_;
+  // The ingest paces a CMAF track at its declared rate, so this one gets each segment evenly.
+  ContractMeter segment_meter_;
+  std::optional<TimePoint> segment_start_time_;
+  std::size_t segment_size_ = 0;
   InputMetrics metrics_;  // Only the measured ones.
 };
 

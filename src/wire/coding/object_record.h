@@ -29,7 +29,9 @@ enum class RecordKind : std::uint8_t {
   copy,          // The bytes at `offset` are those of another object. The body is a CopySource.
   cancellation,  // The track will not carry the rest of the object, or update the document.
   reset,         // The source has restarted, and may reuse names for other bytes.
-  padding,       // Keeps chunks flowing between two segments of a source without parts.
+  // Keeps chunks flowing between two segments of a source without parts. A body of 8 bytes is the
+  // id of a further name of the object, which release 0.4.0 ignores.
+  padding,
 };
 
 struct ObjectRecord {

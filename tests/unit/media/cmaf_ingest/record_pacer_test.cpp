@@ -27,5 +27,17 @@ TEST(RecordPacerTest, MarksTheBacklogOfAStallAsLateAndPassesOnEachRecordOnce) {
   EXPECT_EQ(discontinuity_count, 1U);
 }
 
+TEST(RecordPacerTest, WholeSegmentIsSentWithoutABurst) {
+  std::size_t size = 0;
+  RecordPacer pacer{Bitrate::from_bytes_per_second(500'000),
+                    [&](const InputData& input) { size += input.bytes.size(); }};
+  TimePoint now{10s};
+  pacer.start_segment(now, {.duration = 2s, .delivery_interval = 2s});
+  for (int count = 0; count < 90; ++count)
+    pacer.add_record(now, encode_record({.body = Bytes(10'000)}), true);
+  for (; now < TimePoint{10'200ms}; now += 5ms) pacer.release_records(now);
+  EXPECT_NEAR(size, 110'000, 20'000);
+}
+
 }  // namespace
 }  // namespace fogrelay::cmaf_ingest

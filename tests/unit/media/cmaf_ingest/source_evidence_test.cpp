@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "media/cmaf/object_store.h"
+#include "media/cmaf_gateway/cdn_forwarder.h"
 #include "mock_packager.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -94,12 +95,12 @@ class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
   void check_object(const cmaf::StoredObject& object) {
     const std::string content = read_prefix(object);
     const std::string& name = object.get_name();
-    if (content.empty() && !object.get_size()) return;
+    if (name.empty() || (content.empty() && !object.get_size())) return;
     const std::string track = name.substr(1, 5);
     const cmaf::StoredDocument* initialization = store.find_document("/" + track + ".mp4");
     const auto has_bytes = [&](const MockPackager& run) {
       std::string expected = run.get_segment(track, std::stoull(name.substr(7)));
-      if (!name.ends_with(".m4s")) {
+      if (name.find(".m4s.") != std::string::npos) {
         const std::size_t index = std::stoull(name.substr(name.rfind('.') + 1));
         expected = expected.substr(index * MockPackager::part_size, MockPackager::part_size);
       }
@@ -193,6 +194,14 @@ TEST_P(SourceEvidenceTest, RestartWithTheSameInitializationSegmentIsNoticed) {
   get_packager().lag = 50ms;
   run_for(24s);
   EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, OldInitializationSegmentIsNotPublishedBesideANewOne) {
+  start_stream();
+  restart_packager().tracks = {"video"};
+  run_for(1500ms);
+  ASSERT_EQ(store.find_document("/video.mp4")->content, get_packager().get_initialization("video"));
+  EXPECT_EQ(store.find_document("/audio.mp4"), nullptr);
 }
 
 TEST_P(SourceEvidenceTest, RestartThatRepeatsTheAudioBytesLosesNoSegment) {
@@ -359,6 +368,26 @@ TEST_P(NumberedSourceTest, AudioMayHaveTheIdOfTheVideo) {
   EXPECT_THAT(list_missing_segments(5), IsEmpty());
 }
 
+TEST_P(NumberedSourceTest, AbsoluteLocationIsDescribedForTheGateway) {
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_first(text, "<Period>", "<Location>//source/live.mpd</Location><Period>");
+  };
+  start_stream();
+  EXPECT_EQ(store.get_source().absolute_url_prefix, "http://source");
+  const cmaf_gateway::UrlRewrite rewrite{"http://source/", "http://gateway/"};
+  EXPECT_THAT(rewrite.rewrite_urls(store.find_document("/live.mpd")->content),
+              HasSubstr("<Location>http://gateway/live.mpd<"));
+}
+
+TEST_P(NumberedSourceTest, RepresentationThatIsListedLaterIsCarriedFromItsFirstUpload) {
+  server.streams_open_files = true;
+  get_packager().edit_manifest = [this](std::string& text) {
+    if (get_packager().get_number() < 4) boost::replace_first(text, "\"audio\"", "\"image\"");
+  };
+  start_stream(/*is_pushed=*/true);
+  EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
 TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
   get_packager().edit_manifest = [](std::string& text) {
     boost::replace_all(text, "<Period>", R"(<Period duration="PT12S">)");
@@ -412,6 +441,61 @@ TEST_P(HlsSourceTest, TimeOfEachRequestInTheInitializationSegmentIsNoRestart) {
   }
   EXPECT_EQ(puller->get_restart_count(), 0U);
   EXPECT_EQ(read_object("/video-6.m4s"), get_packager().get_segment("video", 6));
+}
+
+TEST_P(HlsSourceTest, SegmentIsServedUnderEachSignatureThatAPlaylistHad) {
+  get_packager().edit_manifest = [this](std::string& text) {
+    boost::replace_all(text, ".m4s", fmt::format(".m4s?number={}", get_packager().get_number()));
+  };
+  start_stream();
+  for (const std::uint64_t number : {5, 6}) {
+    EXPECT_EQ(read_object(fmt::format("/video-4.m4s?number={}", number)),
+              get_packager().get_segment("video", 4));
+  }
+  EXPECT_EQ(store.find_object("/video-4.m4s?number=7"), nullptr);
+}
+
+TEST_P(HlsSourceTest, ViewerGetsPlaylistsOfFourHoursWithTheFirstSegment) {
+  std::string history;
+  for (int index = 0; index < 7200; ++index) {
+    history += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n#EXTINF:2,\nhistory-{}.m4s\n",
+                           format_time(index * 2s), index);
+  }
+  get_packager().edit_manifest = [&](std::string& text) {
+    boost::replace_first(text, "#EXTINF", history + "#EXTINF");
+  };
+  start_stream();
+  run_for(6s);
+  store = cmaf::ObjectStore{};
+  run_for(2s);
+  for (const std::string path :
+       {"/live.m3u8", "/video.m3u8", "/audio.m3u8", "/video.mp4", "/audio.mp4"}) {
+    ASSERT_NE(store.find_document(path), nullptr) << path;
+    EXPECT_TRUE(store.find_document(path)->content == server.files[path]->content) << path;
+  }
+}
+
+TEST_P(HlsSourceTest, VariantsWithOtherSequenceNumbersHaveEqualSwitchPoints) {
+  std::array<std::vector<std::uint32_t>, 2> switch_points;
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_first(text, "#EXT-X-MEDIA:TYPE=AUDIO,URI=\"audio.m3u8\"",
+                         "#EXT-X-STREAM-INF:BANDWIDTH=1\naudio.m3u8");
+    boost::replace_first(text, "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME:2030-06-30T18:00:00Z\n#EXTINF");
+    if (text.find("audio.mp4") != std::string::npos) text += "#EXT-X-MEDIA-SEQUENCE:1000\n";
+  };
+  run_for(5s);
+  const PulledTrack high{{0}, Bitrate::from_mbps(1), 0};
+  const PulledTrack low{{1}, Bitrate::from_mbps(1), 1};
+  puller.emplace(
+      server, parse_manifest_url("http://source/live.m3u8"), std::vector{high, low},
+      /*is_pushed=*/false,
+      [&](std::size_t index, const InputData& input) {
+        if (input.switch_point) switch_points.at(index).push_back(*input.switch_point);
+      },
+      TimePoint{server.time});
+  run_for(6s);
+  EXPECT_EQ(switch_points[0].size(), 4U);
+  EXPECT_EQ(switch_points[0], switch_points[1]);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, HlsSourceTest, testing::Values(hls),

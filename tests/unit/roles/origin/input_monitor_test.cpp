@@ -36,5 +36,19 @@ TEST(InputMonitorTest, CmafSegmentsOfSixSecondsRaiseNoAlarmAndShowTheirRate) {
   }
 }
 
+TEST(InputMonitorTest, CmafSegmentsNeedTheirOwnRateWhateverIsDeclared) {
+  const TrackConfig track{.contract = {Bitrate::from_bytes_per_second(1'000'000)}};
+  OriginConfig config;
+  config.cluster = std::make_shared<ClusterInfo>();
+  config.cmaf_stream_names = {track.stream_name};
+  InputMonitor monitor(config, track, {});
+  for (Duration time = 0s; time < 40s; time += 100ms) {
+    const Bytes bytes(time % 6s < 1500ms ? 100'000 : 0);
+    monitor.add_input(TimePoint{time}, {.bytes = bytes, .is_random_access = time % 6s == 0s});
+    monitor.update_rates(TimePoint{time});
+  }
+  EXPECT_NEAR(monitor.get_input_metrics().required_rate, 250'000, 10'000);
+}
+
 }  // namespace
 }  // namespace fogrelay::origin
