@@ -58,6 +58,16 @@ void add_validators(CLI::App& root) {
   }
 }
 
+// CLI11 reads "-hK2" as the flags -h and -K2, and a request for help hides all errors.
+void check_help_request(const std::vector<std::string>& texts) {
+  if (std::ranges::count(texts, "-h") + std::ranges::count(texts, "--help") > 0) return;
+  const auto text = std::ranges::find_if(
+      texts, [](const std::string& candidate) { return candidate.starts_with("-h"); });
+  if (text == texts.end()) return;
+  throw CLI::ValidationError(
+      *text, "unknown option; if it is a name, put -- before the first name of the list");
+}
+
 }  // namespace
 
 void parse_command_line(CLI::App& app, int argument_count, const char* const* arguments) {
@@ -73,8 +83,14 @@ void parse_command_line(CLI::App& app, int argument_count, const char* const* ar
     if (is_option && value.empty()) throw CLI::ValidationError(text, "the value is empty");
     if (value.starts_with('[') && value.ends_with(']')) text += bracket_guard;
   }
+  const std::vector<std::string> original_texts = texts;
   std::ranges::reverse(texts);
-  app.parse(texts);
+  try {
+    app.parse(texts);
+  } catch (const CLI::CallForHelp&) {
+    check_help_request(original_texts);
+    throw;
+  }
 }
 
 }  // namespace fogrelay::config

@@ -62,5 +62,12 @@ TEST(CommandLineTest, BracketsAreText) {
   EXPECT_THAT(ParsedOptions({"--", "[a]", "--b="}).names, ElementsAre("[a]", "--b="));
 }
 
+TEST(CommandLineTest, OnlyAWholeArgumentRequestsHelp) {
+  EXPECT_THROW(ParsedOptions({"first", "-hK2v", "last"}), CLI::ValidationError);
+  EXPECT_THROW(ParsedOptions({"first", "-h"}), CLI::CallForHelp);
+  EXPECT_THAT(ParsedOptions({"--", "first", "-hK2v"}).names, ElementsAre("first", "-hK2v"));
+  EXPECT_EQ(ParsedOptions({"--path", "-hK2v"}).path, "-hK2v");
+}
+
 }  // namespace
 }  // namespace fogrelay::config
