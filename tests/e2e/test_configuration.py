@@ -3,9 +3,11 @@
 import os
 import re
 import subprocess
+import tomllib
+from pathlib import Path
 
 import pytest
-from processes import BUILD_DIRECTORY, REPOSITORY, run_fogrelay
+from processes import BUILD_DIRECTORY, REPOSITORY, run_command, run_fogrelay
 
 READER_PATHS = [
     "apps/config/cluster_config.cpp",
@@ -72,6 +74,7 @@ def test_reference_covers_every_key_and_setting():
         ("edge", "site_id", 'settings.overflow_url = "cdn.example"\nsite_id', "https:// URL"),
         ("edge", "site_id", 'settings.overflow_url = "https://"\nsite_id', "https:// URL"),
         ("edge", "site_id", 'viewer_tokens.jwks_url = "http://a.example"\nsite_id', "https://"),
+        ("edge", "site_id", 'viewer_tokens.jwks_url = "http://127.0.0.1.a/"\nsite_id', "https://"),
         ("edge", "site_id", 'viewer_tokens.required_claim = "a"\nsite_id', "required_value"),
         ("edge", "127.0.0.1:7002", "origin.example", 'not "origin.example"'),
         ("edge", "keys/cluster_secret", "keys/signing_seed", "does not belong to the cluster"),
@@ -130,3 +133,25 @@ def test_logs_carry_a_priority_only_in_the_journal(tmp_path):
             lines = log.readlines()
         assert lines[0].startswith(expected_prefixes[0])
         assert lines[-1].startswith(expected_prefixes[1])
+
+
+def test_only_a_secret_from_keygen_is_an_hs256_key_by_default(tmp_path: Path) -> None:
+    config_path = write_config(tmp_path, "edge", CONFIGS["edge"])
+    key_path = tmp_path / "keys" / "viewer_token_secret"
+    arguments = ["edge", "--config", config_path, "--check"]
+    run_fogrelay(*arguments)
+    private_key = run_command("openssl", "ecparam", "-name", "prime256v1", "-genkey").stdout
+    public_key = run_command("openssl", "pkey", "-pubout", input=private_key).stdout
+    key_path.write_text(public_key)
+    run_fogrelay(*arguments)
+    # As a secret, this public text would let anyone issue tokens.
+    key_path.write_text("".join(public_key.splitlines()[1:-1]))
+    assert 'needs algorithm = "HS256"' in run_fogrelay(*arguments, check=False).stderr
+    config_path.write_text('viewer_tokens.algorithm = "HS256"\n' + config_path.read_text())
+    run_fogrelay(*arguments)
+
+
+@pytest.mark.parametrize("role", ["edge", "scheduler"])
+def test_sample_file_gives_a_site_only_the_public_login_key(role: str) -> None:
+    text = (REPOSITORY / "packaging" / "config" / f"{role}.toml").read_text()
+    assert tomllib.loads(text)["viewer_tokens"] == {"key_file": "keys/viewer_token_public_key"}

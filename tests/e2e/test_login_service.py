@@ -7,8 +7,11 @@ import threading
 import time
 from pathlib import Path
 
+from cluster import wait_for_log, wait_for_playback
+from key_rotation import replace_file
 from operator_commands import Operator
 from processes import REPOSITORY, run_command, wait_until
+from test_key_rotation import LoginKey
 from viewer_tokens import sign_token
 
 RETRY_AFTER_S = 7  # Without the header, a server asks again after 5 s.
@@ -48,3 +51,18 @@ def test_page_takes_only_a_json_web_token_as_a_renewal(tmp_path) -> None:
     """)
     tokens = json.loads(run_command("node", directory / "main.js").stdout)
     assert tokens == [None, None, None, token]
+
+
+def test_key_set_without_a_usable_key_withdraws_the_previous_keys(start_cluster, tmp_path) -> None:
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    (edge,) = cluster.get_members("edge")
+    login_key, key_set_path = LoginKey(tmp_path, "EC"), tmp_path / "jwks.json"
+    replace_file(key_set_path, json.dumps({"keys": [login_key.jwk]}))
+    config_path = Path(edge.argv[-1])
+    role_text = config_path.read_text().partition("[viewer_tokens]")[0]
+    config_path.write_text(f'{role_text}[viewer_tokens]\njwks_file = "{key_set_path}"\n')
+    wait_for_log(Operator(cluster).restart_server(edge), "] ready")
+    wait_for_playback([cluster.start_player(token=login_key.issue_token())], 0.2)
+    replace_file(key_set_path, '{"keys": []}')
+    wait_until(lambda: edge.get_metrics()["login_keys_failing"], "the report of the empty set")
+    wait_for_log(cluster.start_player(token=login_key.issue_token()).process, "wrong key")

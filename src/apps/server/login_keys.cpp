@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration request_interval = 60s;
 constexpr Duration min_request_interval = 5s;  // After a failure, or a token of an unknown key.
+constexpr std::string_view no_key_message =
+    "the key set has no usable key, so every viewer token is denied: expected one for RS256 with "
+    "at least 2048 bits, for ES256 or, in a file, for HS256";
 
 bool can_sign(std::string_view key, tokens::TokenAlgorithm algorithm) {
   return algorithm == tokens::TokenAlgorithm::hs256 ||
@@ -22,9 +25,8 @@ bool can_sign(std::string_view key, tokens::TokenAlgorithm algorithm) {
 LoginKeys::LoginKeys(const config_file::ConfigTable& table, bool is_public_only)
     : table_(table),
       is_public_only_(is_public_only),
-      policy_{.algorithm = static_cast<tokens::TokenAlgorithm>(
-                  table.find_choice("algorithm", {"hs256", "es256", "rs256"}).value_or(0)),
-              .issuer = table.find_string("issuer").value_or(""),
+      algorithm_index_(table.find_choice("algorithm", {"hs256", "es256", "rs256"})),
+      policy_{.issuer = table.find_string("issuer").value_or(""),
               .audience = table.find_string("audience").value_or(""),
               .required_claim = table.find_string("required_claim").value_or(""),
               .required_value = table.find_string("required_value").value_or("")},
@@ -41,6 +43,7 @@ LoginKeys::LoginKeys(const config_file::ConfigTable& table, bool is_public_only)
     table.reject_value("key_file", "set it, jwks_file or jwks_url");
   }
   load_keys();
+  if (!url_ && !has_keys_) table.reject_value("jwks_file", no_key_message);
 }
 
 TokenVerdict LoginKeys::verify_token(std::string_view token, Duration wall_time) {
@@ -63,10 +66,13 @@ void LoginKeys::load_keys() {
         keys = tokens::parse_key_set(texts.back(), /*is_public=*/false);
       } else {
         texts.push_back(posix::read_secret_file(*path));
-        keys.push_back(tokens::parse_verification_key(texts.back(), policy_.algorithm));
+        keys.push_back(tokens::parse_verification_key(
+            texts.back(), algorithm_index_ ? static_cast<tokens::TokenAlgorithm>(*algorithm_index_)
+                                           : tokens::identify_algorithm(texts.back())));
       }
-      if (is_public_only_ && (name == "jwks_file" ? tokens::has_signing_key(texts.back())
-                                                  : can_sign(texts.back(), policy_.algorithm))) {
+      if (is_public_only_ &&
+          (name == "jwks_file" ? tokens::has_signing_key(texts.back())
+                               : can_sign(texts.back(), keys.back().algorithm))) {
         throw std::invalid_argument(
             "a gateway must hold no key that issues tokens; use only the login service's public "
             "keys, with the algorithm ES256 or RS256");
@@ -75,6 +81,7 @@ void LoginKeys::load_keys() {
       table_.reject_value(name, error.what());
     }
   }
+  has_keys_ = !keys.empty();
   ViewerTokenVerifier verifier = tokens::create_viewer_token_verifier(policy_, std::move(keys));
   const std::lock_guard lock{mutex_};
   verifier_.swap(verifier);
@@ -84,9 +91,10 @@ void LoginKeys::load_keys() {
 std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,
                                    posix::EventLoop& loop) {
   loop.add_metric_source([this](MetricSink& sink) {
-    sink.add_count("login_keys_failing",
-                   "1 while the login keys cannot be read, and the previous ones stay in use.",
-                   is_failing_.load());
+    sink.add_count(
+        "login_keys_failing",
+        "1 while there is no login key, or the previous ones stay in use after an error.",
+        is_failing_.load());
   });
   const std::filesystem::path stored_path =
       state_directory /
@@ -105,7 +113,7 @@ std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,
 
 void LoginKeys::poll_url(const std::filesystem::path& stored_path) {
   const TimePoint now = posix::get_monotonic_time();
-  const bool is_urgent = has_unknown_key_ || !url_error_.empty();
+  const bool is_urgent = has_unknown_key_ || !has_keys_ || !url_error_.empty();
   const Duration interval = is_urgent ? min_request_interval : request_interval;
   if (!url_ || now < retry_time_ || now - request_time_ < interval) return;
   request_time_ = now;
@@ -134,10 +142,13 @@ void LoginKeys::poll_sources(const std::filesystem::path& stored_path) {
   } catch (const std::exception& error) {
     message = error.what();
   }
-  is_failing_ = !message.empty();
-  if (std::exchange(logged_error_, message) != message && is_failing_) {
-    spdlog::error("{}; the previous login keys stay in use", message);
+  if (!message.empty()) {
+    message += "; the previous login keys stay in use";
+  } else if (!has_keys_) {
+    message = no_key_message;
   }
+  is_failing_ = !message.empty();
+  if (std::exchange(logged_error_, message) != message && is_failing_) spdlog::error("{}", message);
 }
 
 }  // namespace fogrelay::server

@@ -33,10 +33,12 @@ class LoginKeys {
 
   config_file::ConfigTable table_;
   bool is_public_only_;
+  std::optional<std::size_t> algorithm_index_;  // A TokenAlgorithm. Unset: that of each key.
   tokens::ViewerTokenPolicy policy_;
   std::optional<std::string> url_;
   std::optional<std::filesystem::path> ca_path_;
   std::string response_;  // Empty, or a valid key set.
+  bool has_keys_ = false;
   TimePoint request_time_ = infinite_past;
   TimePoint retry_time_ = infinite_past;  // The end of the latest Retry-After.
   std::string url_error_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/url/parse.hpp>
 #include <boost/url/url_view.hpp>
+#include <regex>
 
 namespace fogrelay::server {
 namespace {
@@ -29,10 +30,9 @@ std::size_t append_body(char* data, std::size_t /*unit_size*/, std::size_t size,
 bool is_trustworthy_url(const std::string& url) {
   const auto parsed = boost::urls::parse_uri(url);
   if (!parsed || parsed->encoded_host().empty()) return false;
-  const std::string host = parsed->host();
-  return url.starts_with("https://") ||
-         (url.starts_with("http://") &&
-          (host == "localhost" || host == "127.0.0.1" || host == "[::1]"));
+  // Boost.URL 1.81 ends the host of http://127.0.0.1.example.com after its fourth number.
+  const std::regex loopback_pattern{R"(http://(localhost|127\.0\.0\.1|\[::1\])(:\d+)?([/?].*)?)"};
+  return url.starts_with("https://") || std::regex_match(url, loopback_pattern);
 }
 
 std::string read_url(const std::string& url, const std::optional<std::filesystem::path>& ca_path,

@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "base/key_text.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
 
@@ -23,7 +24,6 @@ using Json = nlohmann::json;
 using AsymmetricKey = std::shared_ptr<EVP_PKEY>;
 
 constexpr std::size_t integer_size = 32;  // Of P-256.
-constexpr std::size_t max_key_count = 32;
 
 template <typename Object, typename Deleter>
 std::unique_ptr<Object, Deleter> own_object(Object* object, Deleter deleter) {
@@ -183,6 +183,14 @@ VerificationKey parse_verification_key(const std::string& key, TokenAlgorithm al
           : "RS256 needs an RSA public key of at least 2048 bits in PEM (BEGIN PUBLIC KEY)");
 }
 
+TokenAlgorithm identify_algorithm(const std::string& key) {
+  if (parse_key(key)) return TokenAlgorithm::hs256;
+  if (const auto algorithm = find_algorithm(read_pem(key, PEM_read_bio_PUBKEY))) return *algorithm;
+  throw std::invalid_argument(
+      "expected a public key in PEM (BEGIN PUBLIC KEY): P-256, or RSA of at least 2048 bits. A "
+      "shared secret needs algorithm = \"HS256\", and lets every site issue tokens");
+}
+
 std::vector<VerificationKey> parse_key_set(std::string_view text, bool is_public) {
   Json document = Json::parse(text, nullptr, false);
   if (!document.is_object() || !document["keys"].is_array()) {
@@ -196,12 +204,6 @@ std::vector<VerificationKey> parse_key_set(std::string_view text, bool is_public
       continue;
     if (jwk["kid"].is_string()) key->id = jwk["kid"].get<std::string>();
     keys.push_back(std::move(*key));
-  }
-  if (keys.empty() || keys.size() > max_key_count) {
-    throw std::invalid_argument(fmt::format(
-        "the key set has {} usable keys: expected 1 to {} for RS256 with at least 2048 bits, for "
-        "ES256 or, in a file, for HS256",
-        keys.size(), max_key_count));
   }
   return keys;
 }

@@ -30,7 +30,10 @@ struct TokenSigner {
 // `key` is a secret for HS256, and otherwise a public key in PEM.
 [[nodiscard]] VerificationKey parse_verification_key(const std::string& key,
                                                      TokenAlgorithm algorithm);
-// Ignores keys of other algorithms and uses, but at least one must remain. A set that `is_public`
+// The algorithm of a public key in PEM, or HS256 for a secret in the format of `fogrelay keygen`.
+// Any other text may be a public key in another encoding, which must not serve as a secret.
+[[nodiscard]] TokenAlgorithm identify_algorithm(const std::string& key);
+// Ignores keys of other algorithms and uses, so the result can be empty. A set that `is_public`
 // has no usable HS256 key.
 [[nodiscard]] std::vector<VerificationKey> parse_key_set(std::string_view text, bool is_public);
 // True if a key of the set `text`, which parse_key_set accepts, has a secret or a private part.

@@ -14,6 +14,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+// Bounds the CPU time of a token without "kid": 32 keys of a set, and the two key files.
+constexpr std::size_t max_candidate_count = 34;
+
 // Returns an empty object if `text` does not encode an object.
 Json decode_object(std::string_view text) {
   Json value = Json::parse(to_string_view(decode_base64url(text)), nullptr, false);
@@ -42,8 +45,10 @@ bool has_audience(const Json& claims, const std::string& expected_audience) {
              : audience == expected_audience;
 }
 
-// The claim is the value, an array with it, or words that include it, as in OAuth's "scope".
-bool has_required_value(const Json& claim, const std::string& value) {
+// The claim is the value, an array with it, or words that include it, as in OAuth's "scope". The
+// claim "sub" is one name, which may contain spaces.
+bool has_required_value(const Json& claim, const ViewerTokenPolicy& policy) {
+  const std::string& value = policy.required_value;
   const auto is_value = [&](const Json& element) {
     return element.is_string()
                ? element == value
@@ -51,7 +56,7 @@ bool has_required_value(const Json& claim, const std::string& value) {
   };
   if (claim.is_array()) return std::any_of(claim.begin(), claim.end(), is_value);
   return is_value(claim) ||
-         (claim.is_string() &&
+         (claim.is_string() && policy.required_claim != "sub" &&
           (' ' + claim.get<std::string>() + ' ').find(' ' + value + ' ') != std::string::npos);
 }
 
@@ -72,8 +77,7 @@ TokenVerdict check_claims(Json claims, const ViewerTokenPolicy& policy, Duration
     return DenialCause::not_yet_valid;
   }
   if (const Json* claim = find_claim(claims, policy.required_claim);
-      !policy.required_claim.empty() &&
-      (claim == nullptr || !has_required_value(*claim, policy.required_value))) {
+      !policy.required_claim.empty() && (claim == nullptr || !has_required_value(*claim, policy))) {
     return DenialCause::not_entitled;
   }
   if (!claims.contains("streams")) return subject.get<std::string>();
@@ -96,8 +100,10 @@ TokenVerdict verify_token(std::string_view token, const ViewerTokenPolicy& polic
   // Only "kid" is read before the signature is verified.
   Json header = decode_object(message.substr(0, message.find('.')));
   const Json& key_id = header["kid"];
+  std::size_t candidate_count = 0;
   const auto key = std::ranges::find_if(keys, [&](const VerificationKey& candidate) {
     return (!candidate.id || key_id.is_null() || key_id == *candidate.id) &&
+           ++candidate_count <= max_candidate_count &&
            candidate.verify_signature(to_byte_view(message), signature);
   });
   if (key == keys.end()) return DenialCause::wrong_key;

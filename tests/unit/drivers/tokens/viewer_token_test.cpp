@@ -126,7 +126,7 @@ TEST(ViewerTokenTest, KeyIdSelectsTheKeyOfASetAndAPublicSetHasNoSecrets) {
         verify_token(issue_viewer_token({.keys = {secret}}, "viewer", 2 * now, {}, key_id), now),
         key_id == "second" ? TokenVerdict{DenialCause::wrong_key} : TokenVerdict{"viewer"});
   }
-  EXPECT_THROW(std::ignore = parse_key_set(text, true), std::invalid_argument);
+  EXPECT_TRUE(parse_key_set(text, true).empty());
 }
 
 TEST(ViewerTokenTest, ChecksTimesAndSubject) {
@@ -217,6 +217,31 @@ TEST(ViewerTokenTest, RefusesUnsuitableKeys) {
                                       {TokenAlgorithm::es256, {secret}}}) {
     EXPECT_THROW(static_cast<void>(create_viewer_token_verifier(policy)), std::invalid_argument);
   }
+}
+
+TEST(ViewerTokenTest, RequiredSubjectIsComparedAsAWhole) {
+  const auto verify_token = create_viewer_token_verifier(
+      {.keys = {secret}, .required_claim = "sub", .required_value = "smith"});
+  EXPECT_EQ(verify_token(sign_token({{"sub", "smith"}}), now), TokenVerdict{"smith"});
+  EXPECT_EQ(verify_token(sign_token({{"sub", "john smith"}}), now),
+            TokenVerdict{DenialCause::not_entitled});
+}
+
+TEST(ViewerTokenTest, KeyIdSelectsAnyKeyOfALargeSet) {
+  json_t keys;
+  for (int index = 0; index < 100; ++index) {
+    const std::string key = secret + std::to_string(index);
+    keys.push_back({{"kty", "oct"},
+                    {"kid", std::to_string(index)},
+                    {"k", encode_base64url(to_byte_view(key))}});
+  }
+  const auto verify_token =
+      create_viewer_token_verifier({}, parse_key_set(json_t{{"keys", keys}}.dump(), false));
+  const ViewerTokenPolicy policy{.keys = {secret + "99"}};
+  EXPECT_EQ(verify_token(issue_viewer_token(policy, "viewer", 2 * now, {}, "99"), now),
+            TokenVerdict{"viewer"});
+  EXPECT_EQ(verify_token(issue_viewer_token(policy, "viewer", 2 * now), now),
+            TokenVerdict{DenialCause::wrong_key});
 }
 
 }  // namespace
