@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import tomllib
+from pathlib import Path
 
 import pytest
 from processes import run_command, run_fogrelay
@@ -374,3 +375,34 @@ def test_backup_does_not_replace_renewed_etcd_certificates(deployment, tmp_path)
         assert result.returncode == 1 and "etcd-ca.crt" in result.stderr
         assert deployment.read_file(ORIGIN_IPS[0], "fogrelay/keys/etcd-ca.crt") == certificate
     assert renew_certificates() != certificate
+
+
+@pytest.mark.parametrize("is_deployed_before_copy", [True, False])
+def test_restore_does_not_reinstall_a_replaced_login_key(
+    deployment: Deployment, tmp_path: Path, is_deployed_before_copy: bool
+) -> None:
+    key_directory = deployment.cluster / "keys"
+    public_path = key_directory / "viewer_token_public_key"
+    private_path = key_directory / "viewer_token_private_key"
+    deployment.run_configure()
+    backup_directory = shutil.copytree(key_directory, tmp_path / "backup")
+    deployment.run_script()
+    curve_option = "ec_paramgen_curve:P-256"
+    run_command(
+        "openssl", "genpkey", "-algorithm", "EC", "-pkeyopt", curve_option, "-out", private_path
+    )
+    deployment.deploy_machines()
+    current_key = public_path.read_text()
+
+    shutil.rmtree(deployment.cluster)
+    shutil.copytree(backup_directory, key_directory)
+    deployment.run_configure()
+    if is_deployed_before_copy:
+        assert "is newer" in deployment.run_script(check=False).stderr
+    public_path.write_text(current_key)
+    deployment.run_script()
+    result = deployment.run_configure(check=False)
+    assert result.returncode == 1 and "viewer_token_private_key belongs to" in result.stderr
+    private_path.unlink()
+    deployment.deploy_machines()
+    assert deployment.read_file(SITE_IPS[0], "fogrelay/keys/viewer_token_public_key") == current_key

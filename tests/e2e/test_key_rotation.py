@@ -236,3 +236,16 @@ def test_servers_follow_a_key_set_url(start_cluster, stream_path, tmp_path, logi
     wait_for_log(operator.restart_server(edge), "HTTP status 404")
     wait_for_playback([cluster.start_player(token=new_key.issue_token())], 1)
     assert edge.get_metrics()["login_keys_failing"] == 1
+
+
+@pytest.mark.slow
+def test_rotation_retires_the_fog_tokens_of_a_replaced_enrolment_secret(start_cluster) -> None:
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    operator, key_directory = Operator(cluster), cluster.directory / "keys"
+    old_token = cluster.issue_token("fog", "--node-id", 777)
+    (key_directory / "enrolment_secret").unlink()
+    run_fogrelay("keygen", "--key-dir", key_directory)
+    result = rotate_cluster_keys(cluster, operator, timeout_s=120)
+    assert "retired the earlier fog tokens" in result.stderr
+    wait_for_log(cluster.start_fog_node(token=old_token).process, "refuses the token")
+    assert "fog tokens" not in rotate_cluster_keys(cluster, operator).stderr

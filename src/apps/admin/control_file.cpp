@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/admin/control_migration.h"
+#include "base/key_text.h"
 #include "control/json_parser.h"
 #include "control/signed_controls.h"
 #include "drivers/posix/text_file.h"
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr int format_version = 2;  // The files of releases up to 0.3.0 state none.
 constexpr const char* controls_file_name = "controls.json";
 constexpr const char* new_origin_file_name = "new-origin";
+// One line with the first server_public_key of the cluster, and one with the name of the server.
+constexpr const char* owner_file_name = "controls-owner";
 
 StoredControls read_stored_controls(const fs::path& state_directory, const KeyRing* keys) {
   const fs::path path = state_directory / controls_file_name;
@@ -72,6 +75,42 @@ void write_control_file(const fs::path& state_directory, const ControlState& sta
   posix::write_text_file(state_directory / controls_file_name, json.dump() + "\n",
                          posix::FileAccess::owner_only);
   remove_migrated_files(state_directory);
+}
+
+void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
+                           ServerName server) {
+  const fs::path owner_path = state_directory / owner_file_name;
+  const fs::path path = state_directory / controls_file_name;
+  const std::string cluster_text =
+      format_key(keys.get_generations().front().certificate.server_public_key);
+  const std::string owner_text = fmt::format("{}\n{}\n", cluster_text, format_server_name(server));
+  const std::string stored_text =
+      exists(owner_path) ? posix::read_text_file(owner_path, max_control_file_size) : "";
+  if (stored_text == owner_text) return;
+  // A damaged file proves no other owner.
+  const std::string stored_cluster_text = stored_text.substr(0, stored_text.find('\n'));
+  if (exists(path) && parse_key(stored_cluster_text) && stored_cluster_text != cluster_text) {
+    const fs::path new_path = state_directory / "controls-of-another-cluster.json";
+    rename(path, new_path);
+    spdlog::warn("the stored controls belong to another cluster secret, and are now in {}",
+                 new_path.string());
+  } else if (stored_cluster_text == cluster_text) {
+    StoredControls controls = read_stored_controls(state_directory, &keys);
+    if (std::exchange(controls.state.controls.is_draining, false)) {
+      write_control_file(state_directory, controls.state,
+                         controls.snapshot.empty() ? "[]" : controls.snapshot);
+      spdlog::warn("the stored drain belonged to another site, and has ended");
+    }
+  }
+  try {
+    create_directories(state_directory);
+    posix::write_text_file(owner_path, owner_text, posix::FileAccess::owner_only);
+  } catch (const std::system_error& error) {
+    // A server must start on a full disk, but must not store its controls under another's name.
+    spdlog::error("cannot record the owner of the controls: {}", error.what());
+    std::error_code ignored_error;
+    remove(owner_path, ignored_error);
+  }
 }
 
 void mark_new_origin(const fs::path& state_directory) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "control/control_storage.h"
+#include "control/server_name.h"
 
 namespace fogrelay::admin {
 
@@ -18,6 +19,11 @@ inline constexpr std::size_t max_control_file_size = 16 << 20;
 // Replaces the file atomically and syncs it. Throws std::system_error.
 void write_control_file(const std::filesystem::path& state_directory, const ControlState& state,
                         std::string_view snapshot = "[]");
+// Records that `state_directory` belongs to `server` of the cluster of `keys`. If it has belonged
+// to another cluster, renames the stored controls. If to another site, ends the stored drain. Call
+// it before the controls are read. Throws like read_control_file and write_control_file.
+void adopt_stored_controls(const std::filesystem::path& state_directory, const KeyRing& keys,
+                           ServerName server);
 // Sets StoredControls::is_new_origin, unless there are controls or a log. Call it before the log is
 // opened. An error is only logged: an origin must start on a full disk.
 void mark_new_origin(const std::filesystem::path& state_directory);

@@ -30,6 +30,7 @@ struct RotateOptions {
   double timeout_seconds = 300;
   bool skips_unreachable = false;
   bool retires_fog_tokens = false;
+  bool keeps_fog_tokens = false;
 };
 
 class Rotation {
@@ -46,6 +47,13 @@ class Rotation {
   // The files may be the leaked ones, whatever their phase, so every run stages new keys.
   void run_steps() {
     check_unlisted_sites();
+    const bool has_new_issuer =
+        !options_.keeps_fog_tokens && launcher::has_new_enrolment_secret(options_.key_directory);
+    if (has_new_issuer) {
+      fmt::print(stderr,
+                 "enrolment_secret was replaced, so this rotation retires the earlier fog tokens; "
+                 "--keep-fog-tokens postpones that\n");
+    }
     const std::vector<admin::ServerReply> outdated = find_outdated_servers();
     const bool is_interrupted = ring_.get_phase().first_accepted < ring_.get_newest_generation();
     if (is_interrupted || has_outdated_reply_) {
@@ -60,11 +68,12 @@ class Rotation {
              ring_.stage_generation(generate_system_seed(), generate_system_seed(),
                                     enrolment_public_key_));
     complete_rotation();
-    if (options_.retires_fog_tokens) {
+    if (options_.retires_fog_tokens || has_new_issuer) {
       wait_for_overlap();
       std::this_thread::sleep_for(activation_time_ + fog_renewal_duration -
                                   posix::get_monotonic_time());
       run_step("retired the earlier fog tokens", ring_.retire_fog_tokens());
+      launcher::record_fog_token_issuer(options_.key_directory);
     }
     fmt::print("{}",
                config::format_public_keys(launcher::derive_public_keys(options_.key_directory)));
@@ -223,6 +232,10 @@ void add_rotate_command(CLI::App& app, int& /*exit_code*/) {
       "Ignore stopped servers and machines, which then need the files before they start");
   command->add_flag("--retire-fog-tokens", options->retires_fog_tokens,
                     "After the rotation, also refuse the fog tokens of earlier cluster secrets");
+  command
+      ->add_flag("--keep-fog-tokens", options->keeps_fog_tokens,
+                 "Keep accepting those tokens, although enrolment_secret was replaced")
+      ->excludes("--retire-fog-tokens");
   command->callback([options] { Rotation{*options}.run_steps(); });
 }
 

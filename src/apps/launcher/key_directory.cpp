@@ -1,5 +1,8 @@
 #include "apps/launcher/key_directory.h"
 
+#include <fmt/format.h>
+#include <sodium.h>
+
 #include "apps/admin/control_authentication.h"
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
@@ -10,6 +13,28 @@
 
 namespace fogrelay::launcher {
 namespace {
+
+// Every version that the key files have had. The script `deploy` reads and extends it.
+constexpr std::string_view key_history_file_name = "deployed_hashes";
+// The public key of the enrolment secret under which the oldest valid fog tokens were issued.
+constexpr std::string_view fog_token_issuer_file_name = "fog_token_issuer";
+
+std::string read_optional_file(const std::filesystem::path& path) {
+  constexpr std::size_t max_file_size = 16 << 20;
+  return std::filesystem::exists(path) ? posix::read_text_file(path, max_file_size) : "";
+}
+
+// The format of hash_key_files in deploy-functions.
+std::string format_history_line(std::string_view file_name, std::string_view content) {
+  Key256 hash{};
+  crypto_hash_sha256(hash.data(), to_byte_view(content).data(), content.size());
+  return fmt::format("{} {:.32}\n", file_name, config::format_key(hash));
+}
+
+std::string format_enrolment_public_key(const std::filesystem::path& directory) {
+  const Key256 secret = read_key_file(directory / enrolment_secret_file_name);
+  return config::format_key(derive_enrolment_public_key(secret)) + '\n';
+}
 
 auto parse_key_file(const std::filesystem::path& path, const auto& parse) {
   const std::string text = posix::read_secret_file(path);
@@ -42,6 +67,10 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
   for (const std::string_view name : generated_key_file_names) {
     if (name == cluster_secret_file_name) continue;
     add_missing_file(directory / name, config::format_key(generate_system_seed()) + '\n');
+  }
+  if (!std::filesystem::exists(secret_path) ||
+      !std::filesystem::exists(directory / fog_token_issuer_file_name)) {
+    record_fog_token_issuer(directory);
   }
   add_missing_file(secret_path, config::format_key_ring(*make_key_ring(generate_system_seed(),
                                                                        read_key_file(seed_path))));
@@ -108,8 +137,32 @@ void write_viewer_token_key_pair(const std::filesystem::path& directory) {
     posix::write_text_file(private_path, tokens::generate_private_key(),
                            posix::FileAccess::owner_only);
   }
-  posix::write_text_file(public_path, parse_key_file(private_path, tokens::derive_public_key),
-                         posix::FileAccess::owner_only);
+  const std::string public_key = parse_key_file(private_path, tokens::derive_public_key);
+  const std::filesystem::path history_path = directory / key_history_file_name;
+  const std::string history = read_optional_file(history_path);
+  const std::string history_line =
+      format_history_line(viewer_token_public_key_file_name, public_key);
+  const bool is_in_history = history.find(history_line) != std::string::npos;
+  if (is_in_history && std::filesystem::exists(public_path) &&
+      posix::read_secret_file(public_path) + '\n' != public_key) {
+    throw std::runtime_error(fmt::format(
+        "{} belongs to a login key that {} has replaced. Restore the present private key, or "
+        "delete this one. To return to it on purpose, delete the public key's file",
+        private_path.string(), public_path.string()));
+  }
+  posix::write_text_file(public_path, public_key, posix::FileAccess::owner_only);
+  if (!is_in_history)
+    posix::write_text_file(history_path, history + history_line, posix::FileAccess::owner_only);
+}
+
+bool has_new_enrolment_secret(const std::filesystem::path& directory) {
+  const std::string recorded_text = read_optional_file(directory / fog_token_issuer_file_name);
+  return !recorded_text.empty() && recorded_text != format_enrolment_public_key(directory);
+}
+
+void record_fog_token_issuer(const std::filesystem::path& directory) {
+  posix::write_text_file(directory / fog_token_issuer_file_name,
+                         format_enrolment_public_key(directory), posix::FileAccess::owner_only);
 }
 
 tokens::ViewerTokenPolicy read_viewer_token_policy(const std::filesystem::path& directory) {

@@ -39,7 +39,12 @@ void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring)
 // Returns a ClusterInfo that has only its public keys.
 [[nodiscard]] ClusterInfo derive_public_keys(const std::filesystem::path& directory);
 // Writes the public key of viewer tokens, and first creates the private key if both are absent.
+// Throws if the private key is an earlier one, whose public key has been replaced.
 void write_viewer_token_key_pair(const std::filesystem::path& directory);
+// True if fog tokens that an earlier enrolment secret has issued are still valid.
+[[nodiscard]] bool has_new_enrolment_secret(const std::filesystem::path& directory);
+// Call it once no fog token of an earlier enrolment secret is valid.
+void record_fog_token_issuer(const std::filesystem::path& directory);
 // The result has the key that signs viewer tokens.
 [[nodiscard]] tokens::ViewerTokenPolicy read_viewer_token_policy(
     const std::filesystem::path& directory);

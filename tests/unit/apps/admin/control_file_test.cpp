@@ -217,5 +217,22 @@ TEST_F(ControlFileTest, RejectsALaterFormat) {
       testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format_version is 99")));
 }
 
+TEST_F(ControlFileTest, ReusedDirectoryKeepsNoDrainOfAnotherSiteAndNoControlOfAnotherCluster) {
+  ControlState state;
+  state.controls.are_joins_frozen = state.controls.is_draining = true;
+  write_control_file(directory, state);  // As release 0.4.0 leaves it, without an owner.
+  const KeyRing rotated_keys = keys->stage_generation({1}, {2}).activate_generation();
+  for (const KeyRing& ring : {*keys, rotated_keys}) {
+    adopt_stored_controls(directory, ring, {Role::edge, 1});
+    EXPECT_EQ(read_control_file(directory), state);
+  }
+  adopt_stored_controls(directory, *keys, {Role::edge, 2});
+  state.controls.is_draining = false;
+  EXPECT_EQ(read_control_file(directory), state);
+  adopt_stored_controls(directory, *make_key_ring({3}), {Role::edge, 2});
+  EXPECT_EQ(read_control_file(directory), ControlState{});
+  EXPECT_TRUE(exists(directory / "controls-of-another-cluster.json"));
+}
+
 }  // namespace
 }  // namespace fogrelay::admin
