@@ -182,3 +182,21 @@ def test_origin_that_restarts_alone_keeps_end_match(start_cluster) -> None:
     cluster.restart_member(origin)
     operator.wait_until_ready(origin)
     assert has_match_ended()
+
+
+def test_audit_has_each_control_with_its_zero_and_its_own_site(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
+    operator = Operator(cluster)
+    operator.send_control("set-rollout", 0)
+    # The machine has been site 7, and a client has given two controls the same request_id.
+    entry = {"time": "2020-01-01T00:00:00.000Z", "server": "edge 7", "operator": "alice"}
+    entry |= {"action": "start-drain", "result": "ok", "request_id": "1"}
+    with (cluster.directory / "data" / "edge-0" / "audit.jsonl").open("a") as log_file:
+        for version in (1, 2):
+            print(json.dumps({**entry, "arguments": {}, "version": version}), file=log_file)
+    entries = map(json.loads, operator.run_command("audit").stdout.splitlines())
+    assert [entry["arguments"] for entry in entries if entry["action"] != "audit"] == [
+        {"site": 7},
+        {"site": 7},
+        {"fraction": 0},
+    ]

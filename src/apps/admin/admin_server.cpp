@@ -12,7 +12,6 @@
 #include "apps/admin/control_authentication.h"
 #include "apps/admin/replica_host.h"
 #include "base/map_lookup.h"
-#include "base/printable_text.h"
 #include "control/control_basis.h"
 #include "control/json_parser.h"
 #include "drivers/http/http_server.h"
@@ -37,27 +36,6 @@ http::HttpResponse make_text_response(unsigned status_code, std::string_view tex
 http::HttpResponse make_status_response(ServerStatus status) {
   status.abbreviate_revocations();
   return {.content_type = "application/json", .body = nlohmann::json(status).dump() + "\n"};
-}
-
-// The arguments are the members of `body` that differ from those of an empty ControlRequest.
-AuditEntry describe_request(std::string_view body) {
-  AuditEntry entry;
-  try {
-    nlohmann::json request = parse_json(body);
-    entry.action = make_printable(request.value("action", ""));
-    entry.request_id = make_printable(request.value("request_id", ""));
-    const nlohmann::json defaults = ControlRequest{};
-    for (const auto& [key, value] : request.items()) {
-      if (key == "action" || key == "request_id" || key == "page" || is_assigned_key(key) ||
-          value == defaults.value(key, nlohmann::json{})) {
-        continue;
-      }
-      entry.arguments[key] = value;
-    }
-  } catch (const std::exception&) {
-    entry.action = "(malformed)";
-  }
-  return entry;
 }
 
 // After construction, all members belong to the HTTP thread.
@@ -209,9 +187,10 @@ class HttpAdminServer final : public AdminServer {
     // A new server may not know yet that the operator is revoked, and would spread the control.
     const bool is_named = result == AuthenticationResult::accepted && !operator_name.empty();
     if (is_named && !wait_for_catch_up()) {
-      return make_text_response(503,
-                                "the server lacks the cluster's controls, which may revoke the "
-                                "operator; only the control secret is accepted");
+      return refuse_request(operator_name, request,
+                            "the server lacks the cluster's controls, which may revoke the "
+                            "operator; only the control secret is accepted",
+                            503);
     }
     if (result == AuthenticationResult::revoked ||
         (is_named && get_controls()->role_controls.revoked_operators.contains(operator_name))) {
@@ -235,7 +214,8 @@ class HttpAdminServer final : public AdminServer {
             ? execute_query(request.body)
             : execute_control(
                   {request.body, request.get_query_parameter("signature").value_or("")});
-    if (entry.action == "full_status") return response;  // Monitoring scripts poll it.
+    // Monitoring scripts poll it.
+    if (request.path == "/query" && entry.action == "full_status") return response;
     audit_response(std::move(entry), response);
     // A query changes nothing, and an export can have thousands of pages.
     if (request.path == "/control") audit_log_.sync_entries();
@@ -262,7 +242,8 @@ class HttpAdminServer final : public AdminServer {
   }
 
   http::HttpResponse refuse_request(const std::string& operator_name,
-                                    const http::HttpRequest& request, const std::string& reason) {
+                                    const http::HttpRequest& request, const std::string& reason,
+                                    unsigned status_code = 403) {
     const TimePoint now = posix::get_monotonic_time();
     if (TimePoint& next_time = refusal_audit_times_[operator_name]; now >= next_time) {
       next_time = now + refusal_audit_interval;
@@ -272,7 +253,7 @@ class HttpAdminServer final : public AdminServer {
       entry.result = reason;
       audit_log_.add_entry(entry);
     }
-    return make_text_response(403, reason);
+    return make_text_response(status_code, reason);
   }
 
   http::HttpResponse execute_query(std::string_view body) {

@@ -8,6 +8,9 @@
 #include <fstream>
 #include <mutex>
 
+#include "base/printable_text.h"
+#include "control/control_basis.h"
+#include "control/json_parser.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/time_text.h"
@@ -75,18 +78,59 @@ std::optional<Duration> parse_entry_time(const std::string& text) {
   return std::chrono::seconds{timegm(&fields)} + from_seconds(std::strtod(rest, nullptr));
 }
 
+// True for an argument whose zero or empty value has an effect.
+bool is_own_argument(std::string_view action_name, std::string_view key) {
+  using enum ControlAction;
+  constexpr std::array<std::pair<ControlAction, std::string_view>, 6> arguments{
+      {{set_rollout, "fraction"},
+       {set_reserve, "fraction"},
+       {set_expected_viewers, "viewer_count"},
+       {set_overflow_url, "url"},
+       {set_rate, "track_id"},
+       {reset_rate, "track_id"}}};
+  return std::ranges::any_of(arguments, [&](const auto& argument) {
+    return get_action_name(argument.first) == action_name && argument.second == key;
+  });
+}
+
 }  // namespace
 
+// The arguments are the members of `body` that differ from those of an empty ControlRequest, and
+// the action's own argument.
+AuditEntry describe_request(std::string_view body) {
+  nlohmann::json request;
+  try {
+    request = parse_json(body);
+  } catch (const std::exception&) {
+    request = nullptr;
+  }
+  if (!request.is_object()) return {.action = "(malformed)"};
+  const auto format_member = [&](const char* key) {
+    const nlohmann::json value = request.value(key, nlohmann::json(""));
+    return make_printable(value.is_string() ? value.get<std::string>() : value.dump());
+  };
+  AuditEntry entry{.action = format_member("action"), .request_id = format_member("request_id")};
+  if (request.contains("version") && request["version"].is_number())
+    entry.version = request["version"];
+  const nlohmann::json defaults = ControlRequest{};
+  for (const auto& [key, value] : request.items()) {
+    if (key == "action" || key == "request_id" || key == "page" || is_assigned_key(key)) continue;
+    if (value != defaults.value(key, nlohmann::json{}) || is_own_argument(entry.action, key))
+      entry.arguments[key] = value;
+  }
+  return entry;
+}
+
 void AuditLog::add_entry(const AuditEntry& entry) const {
-  const std::string line = nlohmann::ordered_json{
-      {"time", posix::format_utc_time(posix::get_wall_time())},
-      {"server", format_server_name(server_)},
-      {"operator", entry.operator_name},
-      {"action", entry.action},
-      {"arguments", entry.arguments},
-      {"result", entry.result},
-      {"request_id",
-       entry.request_id}}.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  nlohmann::ordered_json object{{"time", posix::format_utc_time(posix::get_wall_time())},
+                                {"server", format_server_name(server_)},
+                                {"operator", entry.operator_name},
+                                {"action", entry.action},
+                                {"arguments", entry.arguments},
+                                {"result", entry.result},
+                                {"request_id", entry.request_id}};
+  if (!entry.version.is_null()) object["version"] = entry.version;
+  const std::string line = object.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
   const auto [lock, pending] = lock_log(path_);
   pending.lines.push_back(line);
   pending.size += line.size();

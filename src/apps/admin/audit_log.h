@@ -16,7 +16,12 @@ struct AuditEntry {
   nlohmann::json arguments = nlohmann::json::object();
   std::string request_id;  // The same at every server that one command reaches.
   std::string result;      // "ok", or the error.
+  nlohmann::json version;  // Of a control. An operator's client may reuse a request_id.
 };
+
+// Sets all members but operator_name and result. Any JSON object is described, whatever the types
+// of its members.
+[[nodiscard]] AuditEntry describe_request(std::string_view body);
 
 inline constexpr std::size_t audit_page_size = 512 << 10;
 

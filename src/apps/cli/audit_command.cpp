@@ -25,7 +25,11 @@ int run_audit(const std::filesystem::path& config_path) {
     for (nlohmann::json entry : page.at("entries")) {
       const std::string time = entry.at("time");
       const std::string action = entry.at("action");
-      if (action.ends_with("-drain")) entry["arguments"]["site"] = endpoint.name.id;
+      if (action.ends_with("-drain")) {
+        // The machine may have belonged to another site then.
+        const std::string server_name = entry.at("server");
+        entry["arguments"]["site"] = std::stoul(server_name.substr(server_name.find(' ') + 1));
+      }
       if (action == "audit") entry["arguments"].erase("page");
       // Logs from before 0.2.0 have it.
       if (entry["arguments"].is_object()) entry["arguments"].erase("time_us");
@@ -52,6 +56,7 @@ int run_audit(const std::filesystem::path& config_path) {
   for (const auto& [entry, occurrence] : requests) {
     nlohmann::ordered_json line{{"time", occurrence.first_time}};
     line.update(nlohmann::ordered_json(entry));
+    line.erase("version");  // It only separates controls that have the same request_id.
     line["server_count"] = occurrence.server_names.size();
     lines.emplace(occurrence.first_time, line.dump(-1, ' ', true));
   }

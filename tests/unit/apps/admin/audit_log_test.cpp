@@ -58,5 +58,17 @@ TEST_F(AuditLogTest, PagesHaveEachEntryOfAllFilesOnce) {
   EXPECT_EQ(read_actions(), expected);
 }
 
+TEST(AuditEntryTest, DescribesAnyObjectAndTheActionsOwnArgument) {
+  const AuditEntry entry = describe_request(
+      R"({"action": "revoke-nodes", "ids": [7], "fraction": 0.0, "request_id": 1, "version": 5})");
+  EXPECT_EQ(entry.action, "revoke-nodes");
+  EXPECT_EQ(entry.arguments.dump(), R"({"ids":[7]})");
+  EXPECT_EQ(entry.request_id, "1");
+  EXPECT_EQ(entry.version, 5);
+  EXPECT_EQ(describe_request(R"({"action": "set-rollout", "fraction": 0.0})").arguments.dump(),
+            R"({"fraction":0.0})");
+  EXPECT_EQ(describe_request("[1]").action, "(malformed)");
+}
+
 }  // namespace
 }  // namespace fogrelay::admin
