@@ -153,6 +153,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [viewer-token-verification](viewer-token-verification.md): Verifying JSON Web Tokens quickly enough for a kickoff.
 - [token-expiry](token-expiry.md): Reconnecting with an expired token, and stepped clocks.
 - [viewer-accounts](viewer-accounts.md): Required claims, revocation, concurrent streams and restarted apps.
+- [intermittent-streams](intermittent-streams.md): Counting streams that reach the edges only now and then.
+- [stolen-site](stolen-site.md): What one stolen site can do to the others, and the attempts to prevent it.
 - [address-disclosure](address-disclosure.md): Limiting how many fog nodes' addresses one account can learn.
 - [modified-players](modified-players.md): Limits on false reports, reused leases and shared tokens.
 - [input-limits](input-limits.md): Limits on what a peer can make a process buffer.

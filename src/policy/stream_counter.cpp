@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "policy/stream_evidence.h"
 
@@ -55,29 +56,68 @@ StreamReport StreamCounter::handle_report(TimePoint now, const StreamReport& rep
   return reply;
 }
 
-StreamVerdict StreamCounter::add_claim(TimePoint now, StreamClaim& claim) {
-  const bool is_full = stream_count_ >= max_total_stream_count;
-  if (is_full && !streams_.contains(claim.viewer_id)) return StreamVerdict::none;
-  std::vector<Stream>& streams = streams_[claim.viewer_id];
-  const Stream claimed{claim.player_id, now - claim.start_age_ms * 1ms,
-                       now - claim.update_age_ms * 1ms};
-  auto stream = std::ranges::find(streams, claim.player_id, &Stream::player_id);
-  if (stream == streams.end()) {
-    const std::size_t start_limit =
-        std::max(min_start_limit, max_start_count_per_stream * claim.max_stream_count);
-    if (claim.max_stream_count > 0 && streams.size() >= start_limit)
-      return StreamVerdict::too_many_starts;
-    if (is_full || streams.size() >= max_stream_count_per_viewer) return StreamVerdict::none;
-    stream = streams.insert(stream, claimed);
-    ++stream_count_;
+StreamCounter::Stream* StreamCounter::insert_stream(std::vector<Stream>& streams,
+                                                    const Stream& stream) {
+  if (streams.size() >= max_stream_count_per_viewer || stream_count_ >= max_total_stream_count) {
+    const auto oldest = std::ranges::min_element(streams, {}, &Stream::update_time);
+    if (oldest == streams.end() || stream.update_time - oldest->update_time <= stream_timeout)
+      return nullptr;
+    return &(*oldest = stream);
   }
-  stream->start_time = std::min(stream->start_time, claimed.start_time);
-  stream->update_time = std::max(stream->update_time, claimed.update_time);
+  ++stream_count_;
+  return &streams.emplace_back(stream);
+}
+
+void StreamCounter::update_stream(TimePoint now, Stream& stream, const Stream& claimed,
+                                  bool is_home) const {
+  if (claimed.update_time > stream.update_time && now - stream.update_time > claim_lifetime)
+    stream.silence_start_time = stream.update_time;
+  // The device may have been suspended, and only its home edge learns when the stream began.
+  if (claimed.update_time - stream.update_time > grace_period_) {
+    stream.return_time = claimed.update_time;
+    stream.awaits_home_claim = true;
+  }
+  if (stream.return_time == infinite_past ||
+      (is_home && claimed.update_time >= stream.return_time)) {
+    stream.start_time = std::exchange(stream.awaits_home_claim, false)
+                            ? claimed.start_time
+                            : std::min(stream.start_time, claimed.start_time);
+  }
+  if (is_home && claimed.start_time > stream.silence_start_time)
+    stream.silence_start_time = infinite_future;
+  stream.update_time = std::max(stream.update_time, claimed.update_time);
+}
+
+StreamVerdict StreamCounter::add_claim(TimePoint now, StreamClaim& claim) {
+  if (stream_count_ >= max_total_stream_count && !streams_.contains(claim.viewer_id))
+    return StreamVerdict::none;
+  std::vector<Stream>& streams = streams_[claim.viewer_id];
+  const Stream claimed{.player_id = claim.player_id,
+                       .start_time = now - claim.start_age_ms * 1ms,
+                       .update_time = now - claim.update_age_ms * 1ms,
+                       .is_limited = claim.max_stream_count > 0};
+  const auto entry = std::ranges::find(streams, claim.player_id, &Stream::player_id);
+  if (entry == streams.end() && claimed.is_limited) {
+    const auto recent_count = static_cast<std::size_t>(std::ranges::count_if(
+        streams, [&](const Stream& other) { return now - other.update_time <= stream_timeout; }));
+    if (recent_count >=
+        std::max(min_start_limit, max_start_count_per_stream * claim.max_stream_count))
+      return StreamVerdict::too_many_starts;
+  }
+  Stream* stream = entry != streams.end() ? &*entry : insert_stream(streams, claimed);
+  if (stream == nullptr) return StreamVerdict::none;
+  update_stream(now, *stream, claimed, claim.is_home);
   const TimePoint overlap_time = stream->start_time + tolerated_overlap;
   const auto is_earlier_and_running = [&](const Stream& other) {
-    return std::tie(other.start_time, other.player_id) <
+    // Two streams that take turns at the edges both run, although one is always silent.
+    const bool has_alternated = other.silence_start_time != infinite_future &&
+                                other.update_time > stream->silence_start_time;
+    const bool has_rank = !other.awaits_home_claim || now - other.return_time > claim_lifetime;
+    return has_rank &&
+           std::tie(other.start_time, other.player_id) <
                std::tie(stream->start_time, stream->player_id) &&
-           other.update_time > std::max(overlap_time, now - claim_lifetime);
+           other.update_time > overlap_time &&
+           (other.update_time > now - claim_lifetime || has_alternated);
   };
   if (claim.max_stream_count > 0 && stream->update_time > overlap_time &&
       std::ranges::count_if(streams, is_earlier_and_running) >= claim.max_stream_count) {
@@ -100,7 +140,8 @@ StreamVerdict StreamCounter::add_claim(TimePoint now, StreamClaim& claim) {
 void StreamCounter::remove_expired(TimePoint now) {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     stream_count_ -= std::erase_if(entry->second, [&](const Stream& stream) {
-      return now - stream.update_time > stream_timeout && stream.stripe_refill_time <= now;
+      const Duration timeout = stream_timeout + (stream.is_limited ? key_lifetime_ : 0us);
+      return now - stream.update_time > timeout && stream.stripe_refill_time <= now;
     });
     entry = entry->second.empty() ? streams_.erase(entry) : std::next(entry);
   }

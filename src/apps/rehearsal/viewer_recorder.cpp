@@ -88,7 +88,7 @@ void ViewerRecorder::report_notice(PlayerNotice notice, std::string_view detail)
   if (notice == access_denied || notice == unknown_stream) {
     host_.update_record([&](auto&, HostProgress& progress) { progress.denial = detail; });
     // A player goes on playing while edges refuse only its new channels.
-    if (detail.starts_with("an edge ended the session")) restart_session(SessionEnd::denied);
+    if (detail.starts_with("a server ended the session")) restart_session(SessionEnd::denied);
   } else if (notice == waiting || notice == admitted) {
     const bool is_playing = !is_in_gap_ && time_ - release_time_ < checker::max_timely_delay;
     restart_session(is_playing ? SessionEnd::yielded : SessionEnd::expired);

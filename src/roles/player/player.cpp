@@ -510,7 +510,7 @@ class PlayerImpl final : public Session {
   std::optional<TimePoint> catch_up_end_time_;  // As in RepairLimits.
   TransportSelector transport_;
   bool needs_hello_ = true;  // To a scheduler, whose answer reveals the NAT type.
-  StatusNotices notices_{config_, output_, lease_, client_};
+  StatusNotices notices_{config_, output_, lease_, client_, schedulers_.get_schedulers()};
   std::uint64_t notice_skipped_count_ = 0;  // At the last start or end of starvation.
   Duration report_interval_{};
   TimePoint next_timeout_;

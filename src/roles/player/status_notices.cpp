@@ -6,9 +6,10 @@ namespace fogrelay::player {
 namespace {
 
 // A refused handshake from before the admission is outdated, because an edge has accepted one.
-bool has_current_denial(const EdgeConnection& edge, const PlayerLease& lease) {
+bool has_current_denial(const Connection& server, const PlayerLease& lease) {
   const bool was_admitted = lease.is_active() || lease.has_ended();
-  return edge.is_denied() && (!was_admitted || edge.get_denial_time() > lease.get_admission_time());
+  return server.is_denied() &&
+         (!was_admitted || server.get_denial_time() > lease.get_admission_time());
 }
 
 }  // namespace
@@ -81,20 +82,25 @@ bool StatusNotices::report_starvation() {
 
 std::optional<DenialCause> StatusNotices::find_session_denial() const {
   if (!lease_.is_active()) return std::nullopt;
-  for (const EdgeConnection& edge : client_.get_edges()) {
-    if (has_current_denial(edge, lease_) && ends_session(edge.get_denial_cause()))
-      return edge.get_denial_cause();
-  }
-  return std::nullopt;
+  const auto find_denial = [this](const auto& servers) -> std::optional<DenialCause> {
+    for (const Connection& server : servers) {
+      if (has_current_denial(server, lease_) && ends_session(server.get_denial_cause()))
+        return server.get_denial_cause();
+    }
+    return std::nullopt;
+  };
+  const std::optional<DenialCause> cause = find_denial(client_.get_edges());
+  return cause ? cause : find_denial(schedulers_);
 }
 
 void StatusNotices::report_session_denial(DenialCause cause) {
   denial_cause_ = cause;
-  output_.report_notice(PlayerNotice::access_denied,
-                        fmt::format("an edge ended the session: {}{}", get_denial_cause_name(cause),
-                                    cause == DenialCause::too_many_streams
-                                        ? " for this account (max_streams_per_account)"
-                                        : ""));
+  output_.report_notice(
+      PlayerNotice::access_denied,
+      fmt::format("a server ended the session: {}{}", get_denial_cause_name(cause),
+                  cause == DenialCause::too_many_streams
+                      ? " for this account (max_streams_per_account)"
+                      : ""));
 }
 
 void StatusNotices::collect_metrics(MetricSink& sink) const {

@@ -3,6 +3,7 @@
 
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/edges/transport_selector.h"
+#include "roles/player/fog/scheduler_set.h"
 
 namespace fogrelay::player {
 
@@ -11,8 +12,8 @@ class StatusNotices {
  public:
   // The references must outlive *this.
   StatusNotices(const PlayerConfig& config, PlayerOutput& output, PlayerLease& lease,
-                EdgeClient& client)
-      : config_(config), output_(output), lease_(lease), client_(client) {}
+                EdgeClient& client, const SchedulerSet& schedulers)
+      : config_(config), output_(output), lease_(lease), client_(client), schedulers_(schedulers) {}
 
   // `status` answers a player that is not admitted.
   void report_stream_error(const EdgeStatus& status);
@@ -24,7 +25,7 @@ class StatusNotices {
   [[nodiscard]] bool report_starvation();
   // For the end of an admission, which has its own notice.
   void clear_starvation() { is_starved_ = false; }
-  // The cause with which an edge has ended the admitted session.
+  // The cause with which an edge or a scheduler has ended the admitted session.
   [[nodiscard]] std::optional<DenialCause> find_session_denial() const;
   void report_session_denial(DenialCause cause);
   void collect_metrics(MetricSink& sink) const;
@@ -38,6 +39,7 @@ class StatusNotices {
   PlayerOutput& output_;
   PlayerLease& lease_;
   EdgeClient& client_;
+  const SchedulerSet& schedulers_;
   std::string overflow_url_;
   bool are_servers_unreachable_ = false;
   bool is_downlink_slow_ = false;

@@ -15,7 +15,8 @@ constexpr Duration replay_window = 3s;
 StreamService::StreamService(const ServerConfig& config, Network& network)
     : config_(config),
       network_(network),
-      random_(derive_key(config.random_seed, "stream service")) {}
+      random_(derive_key(config.random_seed, "stream service")),
+      counter_(config.cluster->settings) {}
 
 bool StreamService::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (!has_packet_type(datagram, stream_report_kind.type)) return false;

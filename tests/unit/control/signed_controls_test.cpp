@@ -1,6 +1,7 @@
 #include "control/signed_controls.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -167,6 +168,24 @@ TEST(ControlBasisTest, OneSiteChoosesNeitherTheTimeNorTheVersionNorTheSerial) {
     EXPECT_EQ(request.match_serial, 4);
     EXPECT_TRUE(request.is_new_serial);
   }
+}
+
+TEST_F(SignedControlsTest, ControlThatTheOriginMissedSpreadsAfterItHasSignedTheRevocation) {
+  const SignedState site = execute_request({}, {.action = revoke_nodes, .ids = {7}}, alice);
+  SignedState origin = execute_request({}, {.action = revoke_operator, .names = {"alice"}});
+  origin.entries = sign_checkpoint(origin.state, verifier.keys);
+  EXPECT_THAT(merge_entries(origin, site.entries).result.state.controls.revoked_node_ids,
+              ElementsAre(7));
+}
+
+// The servers get the same bytes as in the previous test. See journal/stolen-site.md.
+TEST_F(SignedControlsTest, OpenBugRevokedOperatorCannotBackdateAControl) {
+  SignedState origin = execute_request({}, {.action = revoke_operator, .names = {"alice"}});
+  origin.entries = sign_checkpoint(origin.state, verifier.keys);
+  time -= 1min;
+  const SignedState site = execute_request({}, {freeze_joins}, alice);
+  const Controls controls = merge_entries(origin, site.entries).result.state.controls;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controls.are_joins_frozen), "are_joins_frozen");
 }
 
 }  // namespace

@@ -134,5 +134,56 @@ TEST(StreamCounterTest, LimitsTheNumberOfShortStreamsUnlessTheAccountIsUnlimited
   }
 }
 
+// The claim of a home edge, for a stream that began at `start_time` and has just sent an update.
+bool is_stopped(StreamCounter& counter, Duration time, std::uint64_t player_id,
+                Duration start_time) {
+  counter.remove_expired(TimePoint{time});
+  return submit_claim(counter, TimePoint{time},
+                      {.player_id = player_id,
+                       .start_age_ms = static_cast<std::uint32_t>((time - start_time) / 1ms),
+                       .is_home = true,
+                       .max_stream_count = 1}) == StreamVerdict::too_many_streams;
+}
+
+TEST(StreamCounterTest, StopsTheLaterOfTwoStreamsThatTakeTurnsAtTheEdges) {
+  for (const Duration interval : {Duration{10s}, Duration{20s}, Duration{280s}}) {
+    for (const std::uint64_t first_id : {0, 1}) {
+      StreamCounter counter;
+      EXPECT_FALSE(is_stopped(counter, 2s, 0, 0s));
+      EXPECT_FALSE(is_stopped(counter, 2s, 1, 1s));
+      EXPECT_FALSE(is_stopped(counter, 2s + interval, first_id, first_id * 1s));
+      if (first_id == 1) {
+        EXPECT_FALSE(is_stopped(counter, 2s + 2 * interval, 0, 0s));
+      }
+      EXPECT_TRUE(is_stopped(counter, 2s + (2 + first_id) * interval, 1, 1s));
+    }
+  }
+}
+
+TEST(StreamCounterTest, StreamThatEndedDuringTheOutageOfALaterOneDoesNotStopIt) {
+  for (const Duration first_interval : {3s, 20s}) {
+    StreamCounter counter;
+    EXPECT_FALSE(is_stopped(counter, 2s, 1, 1s));
+    for (Duration time = 2s; time < 60s; time += first_interval)
+      EXPECT_FALSE(is_stopped(counter, time, 0, 0s));
+    // The new admission has its own start for 6 s, and then the stream regains its rank.
+    for (Duration time = 101s; time < 130s; time += 3s)
+      EXPECT_FALSE(is_stopped(counter, time, 1, time <= 106s ? 100s : 1s));
+  }
+}
+
+TEST(StreamCounterTest, SuspensionBeyondTheGracePeriodStartsANewStream) {
+  for (const Duration suspension : {16s, 25s, 200s}) {
+    StreamCounter counter;
+    const Duration resume_time = 10s + suspension;
+    EXPECT_FALSE(is_stopped(counter, 10s, 0, 0s));
+    for (Duration time = 12s; time < resume_time + 20s; time += 3s) {
+      EXPECT_FALSE(is_stopped(counter, time, 1, 11s));
+      if (time < resume_time) continue;
+      EXPECT_EQ(is_stopped(counter, time, 0, resume_time), time > resume_time + 8s);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::inline policy

@@ -5,18 +5,25 @@
 namespace fogrelay::edge {
 namespace {
 
-constexpr Duration excess_block_duration = 1min;
+// A verdict can arrive after the player's contact has ended. The denial then waits for the next
+// one, which a player that keeps playing needs within the lifetime of its content keys.
+constexpr Duration excess_block_duration = 1h;
+constexpr Duration start_block_duration = 1min;
 constexpr Duration overuse_block_duration = 10min;
 constexpr std::size_t max_block_count = 100'000;
+
+Duration get_block_duration(const StreamClaim& claim) {
+  if (claim.verdict == StreamVerdict::excess_stripes) return claim.throttle_ms * 1ms;
+  if (claim.verdict == StreamVerdict::overused_lease) return overuse_block_duration;
+  return claim.verdict == StreamVerdict::too_many_starts ? start_block_duration
+                                                         : excess_block_duration;
+}
 
 }  // namespace
 
 void StreamBlocks::add_verdict(TimePoint now, const StreamClaim& claim) {
   if (blocks_.size() + throttle_end_times_.size() >= max_block_count) return;
-  const TimePoint end_time =
-      now + (claim.verdict == StreamVerdict::excess_stripes   ? claim.throttle_ms * 1ms
-             : claim.verdict == StreamVerdict::overused_lease ? overuse_block_duration
-                                                              : excess_block_duration);
+  const TimePoint end_time = now + get_block_duration(claim);
   if (claim.verdict == StreamVerdict::excess_stripes) {
     throttle_end_times_[{claim.viewer_id, claim.player_id}] = end_time;
     return;

@@ -46,7 +46,13 @@ bool StreamReporter::handle_datagram(TimePoint now, ByteView datagram) {
   if (scheduler == schedulers_.end() || scheduler->site.id != reply->site_id) return true;
   scheduler->unanswered_time = infinite_future;
   scheduler->clock_offset = reply->scheduler_time - now.time_since_epoch();
-  for (const StreamClaim& claim : reply->claims) handle_verdict_(now, claim);
+  for (const StreamClaim& claim : reply->claims) {
+    // A player id is random, so a site that serves no part of the stream cannot name it.
+    const auto is_answered = [&](const SentClaim& sent) {
+      return sent.viewer_id == claim.viewer_id && sent.player_id == claim.player_id;
+    };
+    if (std::ranges::any_of(scheduler->sent_claims, is_answered)) handle_verdict_(now, claim);
+  }
   return true;
 }
 
@@ -70,8 +76,13 @@ void StreamReporter::send_batch(TimePoint now, Scheduler& scheduler) {
   StreamReport report{.scheduler_time = now.time_since_epoch() + scheduler.clock_offset,
                       .edge_time = now.time_since_epoch(),
                       .site_id = scheduler.site.id};
-  for (const RunningStream& stream : std::exchange(scheduler.claims, {}))
+  std::deque<SentClaim>& sent_claims = scheduler.sent_claims;
+  while (!sent_claims.empty() && sent_claims.front().time < now - max_reply_age)
+    sent_claims.pop_front();
+  for (const RunningStream& stream : std::exchange(scheduler.claims, {})) {
     report.claims.push_back(stream.make_claim(now));
+    sent_claims.push_back({now, stream.claim.viewer_id, stream.claim.player_id});
+  }
   const std::vector<Address> addresses =
       resolve_site(scheduler.site, SiteService::scheduler, config_.resolve_address);
   scheduler.address_round += scheduler.is_silent(now) ? 1 : 0;

@@ -1,6 +1,10 @@
 // Sends the claim of each running stream to its account's home scheduler, and to that scheduler's
-// successors while it does not answer. It opens no channel.
+// successors while it does not answer. It opens no channel. All sites can seal a reply, so a
+// verdict counts only if it answers a claim that was sent to its scheduler. See
+// journal/stolen-site.md.
 #pragma once
+
+#include <deque>
 
 #include "base/node.h"
 #include "base/random.h"
@@ -23,6 +27,11 @@ class StreamReporter {
   void send_claims(TimePoint now, const std::vector<RunningStream>& claims);
 
  private:
+  struct SentClaim {
+    TimePoint time;
+    std::uint64_t viewer_id = 0;
+    std::uint64_t player_id = 0;
+  };
   struct Scheduler {
     Site site;
     std::vector<RunningStream> claims;
@@ -30,6 +39,7 @@ class StreamReporter {
     TimePoint unanswered_time = infinite_future;  // Of the oldest report since the last reply.
     Duration clock_offset{};  // The scheduler's clock is at least this far ahead.
     std::size_t address_round = 0;
+    std::deque<SentClaim> sent_claims;  // Those of the last max_reply_age, the oldest first.
 
     [[nodiscard]] bool is_silent(TimePoint now) const;
   };

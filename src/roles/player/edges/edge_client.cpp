@@ -607,7 +607,7 @@ bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time
   lease_.record_contact(
       std::min(timeline_.get_assembler().get_played_origin_time(), previous_tick_time) -
       subscription_timeout);
-  lease_.record_suspension(now - previous_tick_time);
+  lease_.record_suspension(now, now - previous_tick_time);
   if (!lease_.end_if_expired(now)) return false;
   restart_discovery();
   return true;

@@ -21,7 +21,8 @@ class PlayerLease {
  public:
   // `identity` holds the lease, and presents it on new channels. The references must outlive *this.
   PlayerLease(const Settings& settings, ClientIdentity& identity, PlayerOutput& output)
-      : hold_duration_(get_hold_duration(settings)),
+      : grace_period_(settings.grace_period),
+        hold_duration_(get_hold_duration(settings)),
         bytes_(identity.lease),
         queue_bytes_(identity.queue_lease),
         output_(output) {}
@@ -71,9 +72,11 @@ class PlayerLease {
   void record_takeover(TimePoint time) {
     is_taken_over_ |= is_active() && time > admission_time_ && time < outage_end_time_;
   }
-  // The stream of a suspended player has stopped, so its next admission starts a new one.
-  void record_suspension(Duration duration) {
-    if (duration > hold_duration_) stream_start_time_ = infinite_future;
+  // The stream of a suspended player has stopped. A new one starts now, or at its next admission.
+  void record_suspension(TimePoint now, Duration duration) {
+    if (duration <= grace_period_) return;
+    resume_time_ = now - 1us;  // An age of zero stands for an unknown one.
+    stream_start_time_ = is_active() && duration <= hold_duration_ ? resume_time_ : infinite_future;
   }
   // Returns true if this call ended the lease.
   [[nodiscard]] bool end_if_expired(TimePoint now) {
@@ -94,14 +97,16 @@ class PlayerLease {
   // regains its rank, but only after the overlap that a change of device may have.
   [[nodiscard]] Duration get_stream_age(TimePoint now) const {
     constexpr Duration allowed_overlap = 6s;  // Below StreamCounter's tolerated_overlap.
-    const Duration age = now - admission_time_;
-    return age <= allowed_overlap ? age : now - std::min(stream_start_time_, admission_time_);
+    const TimePoint start_time = std::max(admission_time_, resume_time_);
+    const Duration age = now - start_time;
+    return age <= allowed_overlap ? age : now - std::min(stream_start_time_, start_time);
   }
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
   [[nodiscard]] const Bytes& get_queue_bytes() const { return queue_bytes_; }
   [[nodiscard]] const std::optional<QueueTicket>& get_queue_ticket() const { return queue_ticket_; }
 
  private:
+  Duration grace_period_;
   Duration hold_duration_;
   Bytes& bytes_;
   Bytes& queue_bytes_;
@@ -112,6 +117,7 @@ class PlayerLease {
   TimePoint overflow_url_time_;
   TimePoint admission_time_;
   TimePoint stream_start_time_ = infinite_future;
+  TimePoint resume_time_ = infinite_past;
   TimePoint contact_time_ = infinite_past;
   TimePoint outage_end_time_ = infinite_past;
   bool is_taken_over_ = false;

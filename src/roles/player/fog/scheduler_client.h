@@ -42,6 +42,7 @@ class SchedulerClient {
   [[nodiscard]] bool have_schedulers_failed(TimePoint now) const {
     return schedulers_.find_usable(0, now) >= schedulers_.get_own_count();
   }
+  [[nodiscard]] const SchedulerSet& get_schedulers() const { return schedulers_; }
   [[nodiscard]] bool has_searched() const { return has_searched_; }
 
  private:

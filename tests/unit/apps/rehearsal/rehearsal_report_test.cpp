@@ -176,7 +176,7 @@ TEST(RehearsalReportTest, FailsIfAViewerIsEvicted) {
   const checker::Report report =
       create_report({record_host([](ViewerRecorder& viewer, std::uint32_t index, auto&) {
         if (index == 100)
-          viewer.report_notice(PlayerNotice::access_denied, "an edge ended the session");
+          viewer.report_notice(PlayerNotice::access_denied, "a server ended the session");
         return index < 100;
       })});
   EXPECT_FALSE(report.is_passed);

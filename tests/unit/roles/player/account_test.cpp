@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "roles/scheduler/scheduler.h"
 #include "small_cluster.h"
 #include "wire/jwt_encoding.h"
 #include "wire/stripe_packet.h"
@@ -265,6 +266,66 @@ TEST(AccountTest, RestartPrecedesAPlayerThatWaitsToRejoin) {
   cluster.run_for(10s);
   EXPECT_TRUE(is_playing(cluster, restarted));
   EXPECT_FALSE(is_playing(cluster, returning));
+}
+
+TEST(AccountTest, LimitStopsTheLaterOfTwoPlayersThatReachTheEdgeInTurn) {
+  SmallCluster cluster{{}, 30, 44, 1, true, {SmallCluster::default_track}, 1};
+  cluster.run_for(3s);
+  const std::array players{&add_player(cluster, "family"), &add_player(cluster, "family")};
+  cluster.run_for(3s);
+  const TestNode* connected_player = nullptr;
+  for (TestNode* player : players) {
+    player->filter_datagram = [&, player](const Address& source, Bytes&) {
+      return player == connected_player || !cluster.is_edge(source);
+    };
+  }
+  cluster.get_edges()[0]->filter_datagram = [&](const Address& source, Bytes&) {
+    return std::ranges::none_of(players, [&](const TestNode* player) {
+      return player != connected_player && source == player->address;
+    });
+  };
+  for (std::size_t turn = 0; turn < 6; ++turn) {
+    connected_player = nullptr;
+    cluster.run_for(turn < 4 ? 9s : 70s);
+    connected_player = players.at(turn % 2);
+    cluster.run_for(4s);
+  }
+  EXPECT_TRUE(is_playing(cluster, *players[0]));
+  EXPECT_FALSE(is_playing(cluster, *players[1]));
+  EXPECT_THAT(players[1]->notices[PlayerNotice::access_denied], HasSubstr("too many streams"));
+}
+
+TEST(AccountTest, SchedulerStopsARevokedPlayerThatReachesNoEdge) {
+  SmallCluster cluster{{}, 30, 24};
+  cluster.run_for(3s);
+  TestNode& player = add_player(cluster, "revoked");
+  cluster.run_for(5s);
+  cluster.get_edges()[0]->filter_datagram = [&](const Address& source, Bytes&) {
+    return source != player.address;
+  };
+  cluster.run_for(10s);
+  ASSERT_TRUE(is_playing(cluster, player));
+  dynamic_cast<scheduler::Scheduler&>(*cluster.get_schedulers()[0]->node)
+      .set_revoked_viewers({cluster.get_keys().derive_viewer_id("revoked")});
+  cluster.run_for(1200ms);
+  EXPECT_FALSE(is_playing(cluster, player));
+  EXPECT_THAT(player.notices[PlayerNotice::access_denied], HasSubstr("revoked account"));
+}
+
+TEST(AccountTest, ResumedPlayerIsTheOneThatTheLimitStops) {
+  for (const Duration suspension : {16s, 18s, 20s, 25s}) {
+    SmallCluster cluster{{}, 30, 0, 2, true, {SmallCluster::default_track}, 1};
+    TestNode& resumed = add_player(cluster, "family");
+    cluster.run_for(10s);
+    std::unique_ptr<Node> process = std::move(resumed.node);
+    cluster.run_for(1s);
+    const TestNode& running = add_player(cluster, "family");
+    cluster.run_for(suspension - 1s);
+    resumed.node = std::move(process);
+    cluster.run_for(25s);
+    EXPECT_TRUE(is_playing(cluster, running)) << suspension / 1s;
+    EXPECT_FALSE(is_playing(cluster, resumed)) << suspension / 1s;
+  }
 }
 
 }  // namespace

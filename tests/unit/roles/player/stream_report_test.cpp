@@ -1,9 +1,11 @@
 // The datagrams between an edge's StreamReporter and a scheduler's StreamService.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/edge/players/stream_reporter.h"
 #include "roles/scheduler/stream_service.h"
 #include "support/recording_network.h"
+#include "transport/cluster_datagram.h"
 
 namespace fogrelay::player {
 namespace {
@@ -104,6 +106,57 @@ TEST(StreamReportTest, ReportUnderAnotherSecretGetsNoReply) {
   path.send_claims(TimePoint{2h + 1s}, {});
   EXPECT_EQ(path.report_count, 1);
   EXPECT_EQ(path.reply_count, 0);
+}
+
+TEST(StreamReportTest, VerdictCountsOnlyFromTheSchedulerThatGotItsClaim) {
+  ReportPath path{2};
+  const TimePoint now{2h + 1s};
+  const KeyRing& keys = *path.edge_config.keys;
+  // The account with id N has its home at site N.
+  std::vector streams{make_stream(now, 0, 0), make_stream(now, 1, 1)};
+  path.reporter.send_claims(now - 1s, streams);
+  path.reporter.send_claims(now, {});
+  const Bytes datagram = path.edge_network.take_datagrams().at(1).bytes;
+  auto reply = std::get<StreamReport>(
+      decode_control_message(open_cluster_datagram(stream_report_kind, keys, datagram).value())
+          .value());
+  Random random{expand_test_seed(1)};
+  const auto count_verdicts = [&](std::uint32_t site_id, std::size_t stream_index) {
+    reply.site_id = site_id;
+    reply.claims = {streams[stream_index].claim};
+    reply.claims[0].verdict = StreamVerdict::too_many_streams;
+    EXPECT_TRUE(path.reporter.handle_datagram(
+        now,
+        seal_cluster_datagram(stream_reply_kind, keys, random, encode_control_message(reply))));
+    return std::exchange(path.verdict_count, 0);
+  };
+  EXPECT_EQ(count_verdicts(1, 1), 1);
+  EXPECT_EQ(count_verdicts(1, 0), 0);
+  ++streams[0].claim.player_id;
+  EXPECT_EQ(count_verdicts(0, 0), 0);
+}
+
+// See journal/stolen-site.md.
+TEST(StreamReportTest, OpenBugClaimsWithoutAPlayerStopNoStreamAtAnotherSite) {
+  ReportPath path{1};
+  RecordingNetwork other_network;
+  ServerConfig other_config = make_config(1);
+  other_config.random_seed = expand_test_seed(2);
+  edge::StreamReporter other_reporter{other_config, other_network,
+                                      [](TimePoint, const StreamClaim&) {}};
+  for (TimePoint now{2h}; now < TimePoint{2h + 20s}; now += 1s) {
+    std::vector false_streams(4, make_stream(now, 1, 0));
+    for (std::size_t index = 0; index < false_streams.size(); ++index) {
+      false_streams[index].claim.player_id = index;
+      false_streams[index].start_time -= 1min;
+    }
+    other_reporter.send_claims(now, false_streams);
+    for (const SentDatagram& report : other_network.take_datagrams())
+      EXPECT_TRUE(path.service.handle_datagram(now, {}, report.bytes));
+    path.scheduler_network.take_datagrams();
+    path.send_claims(now, {make_stream(now, 1, 0)});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.verdict_count, 0), "verdict_count");
 }
 
 }  // namespace
