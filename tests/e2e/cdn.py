@@ -57,7 +57,7 @@ def wait_for_overflow_url(player):
     return fetch_url(url).headers["location"]
 
 
-def start_cache(cluster, packager, backup=None, server_directives=""):
+def start_cache(cluster, packager, backup=None, server_directives="", verdict_lifetime_s=20):
     """Runs nginx with the packaged configuration, edited as it says, and returns its URL."""
     directory = cluster.directory / "nginx"
     directory.mkdir()
@@ -65,6 +65,7 @@ def start_cache(cluster, packager, backup=None, server_directives=""):
     text = (REPOSITORY / "packaging/nginx-cache.conf").read_text()
     text = text.replace("127.0.0.1:8101", "CACHE_ADDRESS")
     text = text.replace("127.0.0.1:8100", packager.address)
+    text = text.replace("204 20s;", f"204 {verdict_lifetime_s}s;")
     if backup:
         text = text.replace("# server packager-2.example.com:8100", f"server {backup.address}")
     if packager.url.startswith("https"):

@@ -198,7 +198,7 @@ class NoRedirectHandler(urllib.request.HTTPRedirectHandler):
 class Gateway(Player):
     """`fogrelay play --listen`. `keys` go into its configuration file."""
 
-    def __init__(self, cluster, tables="", expects_chunks=True, **keys):
+    def __init__(self, cluster, tables="", expects_chunks=True, arguments=(), **keys):
         name = f"gateway-{next(cluster.node_ids)}"
         config_path = cluster.write_config(
             name, {"token": cluster.issue_token("viewer", "--subject", name), **keys}
@@ -215,6 +215,7 @@ class Gateway(Player):
             address,
             "--events",
             events_path,
+            *arguments,
         ]
         super().__init__(cluster.pool.start_process(name, command), None, events_path)
         wait_for_log(self.process, "watch at")

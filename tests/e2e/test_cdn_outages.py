@@ -57,3 +57,26 @@ def test_cache_serves_the_previous_playlist_if_a_packager_has_no_video(start_clu
         last_response = fetch_url(url)
         server.shutdown()
     assert (first_response.status, last_response.status) == (200, 200)
+
+
+def test_expired_verdict_opens_a_playlist_but_no_media_while_packagers_fail(start_cluster) -> None:
+    statuses = [200]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            is_verdict = self.path.endswith("/access") and statuses[-1] == 200
+            self.send_response(204 if is_verdict else statuses[-1])
+            self.send_header("Cache-Control", "max-age=600")
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        packager = types.SimpleNamespace(address=f"127.0.0.1:{server.server_port}", url="http:")
+        url = start_cache(start_cluster(*CLUSTER_OPTIONS), packager, verdict_lifetime_s=1)
+        url += f"signed/1-{'0' * 32}/main/0/"
+        playlist_url, segment_url = url + "media.m3u8", url + "segment/7.m4s"
+        assert (fetch_url(playlist_url).status, fetch_url(segment_url).status) == (200, 200)
+        statuses.append(502)
+        wait_until(lambda: fetch_url(segment_url).status != 200, "the refusal", timeout_s=15)
+        assert fetch_url(playlist_url).status == 200
+        server.shutdown()

@@ -7,7 +7,7 @@ import shutil
 import time
 
 import pytest
-from cmaf_loader_page import Broadcast, LoaderViewer
+from cmaf_loader_page import Broadcast, LoaderViewer, send_control
 from cmaf_sources import encrypted_source
 from nat_types import start_reachable_fog_nodes
 from processes import run_command, wait_until
@@ -194,3 +194,15 @@ def test_example_matches_the_players_types_and_bundles(example_site):  # noqa: F
     )
     names = [path.name for path in (example_site / "dist" / "assets").iterdir()]
     assert all(any(name.startswith(prefix) for name in names) for prefix in ("worker", "player"))
+
+
+def test_revoked_account_gets_nothing_from_the_cdn(internet) -> None:
+    broadcast = Broadcast(internet, "hlsjs")
+    with LoaderViewer(broadcast, internet.add_home(), "chromium") as viewer:
+        viewer.open_page(delay_s=3)
+        viewer.wait_for_state("delivering")
+        url = viewer.execute_script("return window.gateway.getManifestUrl()")
+        send_control(broadcast.cluster, "revoke-accounts", "page")
+        viewer.wait_for_state("denied")
+        script = "window.gateway.fetch(arguments[0]).then(({status}) => arguments[1](status))"
+        assert viewer.execute_async_script(script, url) == 403

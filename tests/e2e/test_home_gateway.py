@@ -8,12 +8,13 @@ import re
 import time
 import urllib.parse
 import urllib.request
+from pathlib import Path
 
 import pytest
 from cluster import Player, wait_for_log
 from cmaf_sources import Source
 from local_player import FRAME_HASH_OPTIONS, HTTP_OPENER, assert_source_frames, finish_decoding
-from operator_commands import find_free_port
+from operator_commands import Operator, find_free_port
 from processes import FOGRELAY, run_command, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
 from strict_limits import check_strict_limit
@@ -316,3 +317,23 @@ def test_gateway_refuses_signing_keys_and_incomplete_options(tmp_path):
         result = run_fogrelay(*command, *arguments, check=False, timeout_s=10)
         assert result.returncode != 0
         assert expected_error in result.stderr
+
+
+def test_revocation_removes_only_the_devices_of_its_account(small_cluster) -> None:
+    gateway, operator = HomeGateway(small_cluster), Operator(small_cluster)
+    key_set_path = small_cluster.directory / "jwks.json"
+    key_set_path.write_text(json.dumps({"keys": [gateway.login.get_json_web_key()]}))
+    for scheduler in small_cluster.get_members("scheduler"):
+        with Path(scheduler.argv[-1]).open("a") as config_file:
+            config_file.write(f'jwks_file = "{key_set_path}"\n')
+        wait_for_log(operator.restart_server(scheduler), "] ready")
+    token = gateway.login.issue_token(sub="unpaid")
+    response = gateway.open_target(f"{gateway.admit_device(token)}/stream.ts")
+    other_path = gateway.admit_device(gateway.login.issue_token(sub="paid"), device_id=2)
+    operator.send_control("revoke-accounts", "unpaid")
+    read_until_closed(response, timeout_s=30)
+    with gateway.open_target(f"/?access_token={token}", device_id=3) as refusal:
+        assert refusal.status == 401 and b"revoked account" in refusal.read()
+    assert gateway.get_status(f"{other_path}/stream.ts", device_id=2) == 200
+    operator.send_control("restore-accounts", "unpaid")
+    wait_until(lambda: gateway.get_status(f"/?access_token={token}") == 302, "the restoration")

@@ -17,7 +17,7 @@ export interface GatewayOptions extends SessionOptions {
   cdnTimeoutMs?: number;
 }
 
-/** In every state but "delivering", the CDN answers all requests. */
+/** In every state but "delivering", the CDN answers all requests, except as stated for "denied". */
 export interface GatewayState {
   name:
     | "connecting"
@@ -26,7 +26,10 @@ export interface GatewayState {
     | "waiting"
     | "interrupted"
     | "ended"
-    /** There is no viewer token, or edges refuse it. */
+    /**
+     * There is no viewer token, or servers refuse it. If the account is revoked or has too many streams, requests get
+     * status 403.
+     */
     | "denied"
     /** These two are permanent. */
     | "failed"

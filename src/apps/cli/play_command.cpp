@@ -10,9 +10,11 @@
 #include "apps/cli/commands.h"
 #include "apps/cli/gateway_file.h"
 #include "apps/cli/listen_flag.h"
+#include "apps/player_host/account_check_thread.h"
 #include "apps/player_host/player_session.h"
 #include "base/random.h"
 #include "media/cmaf_gateway/rate_selection.h"
+#include "media/playback/page_access.h"
 #include "media/playback/play_output.h"
 
 namespace fogrelay::cli {
@@ -28,6 +30,7 @@ struct PlayArguments {
   std::string output_path;
   bool overwrites_output = false;
   std::string listen_address;
+  std::vector<std::string> allowed_origins;
   std::optional<std::string> gateway_path;
   std::string events_path;
   std::string admin_address;
@@ -73,6 +76,7 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
                                       .is_token_renewable = file.token_file.has_value(),
                                       .max_rate = file.config.max_rate,
                                       .cdn = {file.cdn_routes, file.cdn_ca_path}};
+  options.allowed_origins = arguments.allowed_origins;
   options.cdn_fallback =
       playback::create_cdn_fallback(file.config.cluster->settings, file.config.stream_name,
                                     Random{generate_system_seed()}.generate_fraction());
@@ -98,8 +102,11 @@ void run_play(const PlayArguments& arguments) {
   if (arguments.max_bitrate_kbps) file.config.max_rate = {1000ULL * *arguments.max_bitrate_kbps};
   playback::PlayOutputOptions output_options = get_output_options(arguments, file);
   std::optional<GatewayFile> gateway;
+  std::optional<player_host::AccountCheckThread> account_checks;
   if (arguments.gateway_path) {
     gateway = read_gateway_file(*arguments.gateway_path, file.config.stream_name);
+    gateway->policy.is_revoked = std::bind_front(&player_host::AccountChecker::is_revoked,
+                                                 &account_checks.emplace(file).get_checker());
     output_options.device_policy = gateway->policy;
   }
   playback::PlayOutput output(output_options);
@@ -114,6 +121,7 @@ void run_play(const PlayArguments& arguments) {
     const Bitrate rate = cmaf_gateway::select_max_rate(
         player.get_catalog(), output.list_requested_tracks(), configured_rate);
     if (std::exchange(max_rate, rate) != rate) player.set_max_rate(rate);
+    if (account_checks) account_checks->get_checker().set_sites(player.get_cluster().sites);
     if (is_stop_signalled) {
       output.request_end(now);
     }
@@ -156,6 +164,11 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
               "/stream.m3u8, or a CMAF stream at its own paths. Without any output option: {}",
               default_listen_address))
       ->type_name("HOST:PORT");
+  command
+      ->add_option("--allow-origin", arguments->allowed_origins,
+                   "Let the web pages of this origin read --listen, besides those on loopback")
+      ->check(playback::check_allowed_origin)
+      ->type_name("ORIGIN");
   command
       ->add_option("--gateway", arguments->gateway_path,
                    "Serve --listen only to devices with a viewer token that this file's public "

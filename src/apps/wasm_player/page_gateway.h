@@ -20,6 +20,7 @@ class PageGateway final : private cmaf_gateway::CdnForwarder {
   // `message` has the type "request" or "bufferLevel".
   void handle_page_message(TimePoint now, const nlohmann::json& message);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
+  void set_denied(bool is_denied) { gateway_.set_denied(is_denied); }
   void handle_gap() { gateway_.handle_gap(); }
   void handle_notice(TimePoint now, PlayerNotice notice);
   void handle_timeout(TimePoint now);  // Call it several times a second, and at the next result.

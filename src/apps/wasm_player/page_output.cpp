@@ -133,7 +133,9 @@ void PageOutput::report_rendition(const RenditionChange& change) {
 void PageOutput::handle_timeout() {
   messages_.handle_timeout(now_);
   frame_source_.handle_timeout(now_);
-  if (gateway_) gateway_->handle_timeout(now_);
+  if (!gateway_) return;
+  gateway_->set_denied(messages_.is_denial_final());
+  gateway_->handle_timeout(now_);
 }
 
 nlohmann::json PageOutput::describe_status() const {

@@ -1,4 +1,5 @@
-// Lets a player on any web origin use the gateway, which holds no credential of its own.
+// Lets a player on another web origin use the gateway. The server decides which requests reach it:
+// by a secret path, or by playback/page_access.h.
 #pragma once
 
 #include "drivers/http/http_server.h"
@@ -10,6 +11,8 @@ namespace fogrelay::cmaf_gateway {
        {"Access-Control-Allow-Origin", "Access-Control-Expose-Headers", "Timing-Allow-Origin"}) {
     response.headers.emplace_back(name, "*");
   }
+  // A browser must not reuse the response for a page that the server would refuse.
+  response.headers.emplace_back("Vary", "Origin");
   return response;
 }
 

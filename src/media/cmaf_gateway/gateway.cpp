@@ -24,6 +24,7 @@ void Gateway::handle_request(TimePoint now, const http::HttpRequest& request,
   }
   OpenRequest open{request, parse_object_request(request), std::move(responder),
                    now + response_timeout};
+  if (is_denied_) return refuse_request(open);
   if (request.method == "POST") return forward_request(open);
   record_requested_track(now, open.request);
   if (!advance_request(now, open)) requests_.push_back(std::move(open));
@@ -56,6 +57,10 @@ void Gateway::advance_requests(TimePoint now) {
 }
 
 bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
+  if (is_denied_) {
+    refuse_request(open);
+    return true;
+  }
   const ResponseState state = answer_from_store(open);
   if (state == ResponseState::complete) {
     ++counters_.served_count;
@@ -144,6 +149,12 @@ bool Gateway::lags_client(const cmaf::StoredDocument& playlist) const {
            playlist.version <
                cmaf::DocumentVersion{*request.media_sequence, request.part_index.value_or(0)};
   });
+}
+
+void Gateway::refuse_request(const OpenRequest& open) {
+  if (const auto& stream = open.response.get_prefix().stream) return stream->abort_response();
+  open.responder->send(add_cors_headers(
+      {.status = 403, .body = "the account is revoked, or has too many streams\n"}));
 }
 
 void Gateway::forward_request(const OpenRequest& open) {

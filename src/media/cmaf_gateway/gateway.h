@@ -29,6 +29,8 @@ class Gateway {
   void handle_gap() { store_.handle_gap(); }
   void handle_silence(TimePoint now);  // No chunk is expected in time, so the CDN takes over.
   void handle_timeout(TimePoint now);  // Call it several times a second.
+  // While it is set, every request gets status 403, and none reaches the CDN.
+  void set_denied(bool is_denied) { is_denied_ = is_denied; }
 
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
   [[nodiscard]] const cmaf::SourceDescription& get_source() const { return store_.get_source(); }
@@ -56,6 +58,7 @@ class Gateway {
   [[nodiscard]] ResponseState send_object(OpenRequest& open,
                                           const cmaf::StoredObject& object) const;
   [[nodiscard]] bool lags_client(const cmaf::StoredDocument& playlist) const;
+  static void refuse_request(const OpenRequest& open);
   void forward_request(const OpenRequest& open);
   [[nodiscard]] std::optional<UrlRewrite> find_rewrite(const OpenRequest& open) const;
   void record_requested_track(TimePoint now, const ObjectRequest& request);
@@ -63,6 +66,7 @@ class Gateway {
   cmaf::ObjectStore store_;
   CdnForwarder& proxy_;
   TimePoint start_time_;
+  bool is_denied_ = false;
   std::list<OpenRequest> requests_;
   GatewayCounters counters_;
   std::map<TrackId, TimePoint> track_request_times_;

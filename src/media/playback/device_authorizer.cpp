@@ -174,7 +174,7 @@ void DeviceAuthorizer::handle_timeout(TimePoint now, Duration wall_time) {
   std::erase_if(devices_, [&](const auto& device) {
     if (device->response_count > 0) device->active_time = now;
     if (!is_verification_due && wall_time < device->claims.expiry) return false;
-    const std::optional<std::string_view> denial = find_denial(device->token, wall_time);
+    const std::optional<std::string_view> denial = find_denial(now, device->token, wall_time);
     if (denial) device->revoke_access(*denial);
     return denial.has_value();
   });
@@ -184,7 +184,7 @@ http::HttpResponse DeviceAuthorizer::admit_device(TimePoint now, Duration wall_t
                                                   const http::HttpRequest& request) {
   const std::optional<std::string> token = find_token(request);
   if (!token) return create_denial("no token");
-  if (const auto denial = find_denial(*token, wall_time)) return create_denial(*denial);
+  if (const auto denial = find_denial(now, *token, wall_time)) return create_denial(*denial);
   const TokenClaims claims = tokens::read_token_claims(*token);
   auto entry = std::ranges::find_if(devices_, [&](const auto& device) {
     return device->address.ip == request.client_address.ip &&
@@ -212,7 +212,8 @@ http::HttpResponse DeviceAuthorizer::admit_device(TimePoint now, Duration wall_t
           .headers = {{"Location", device.base_path + remove_token_parameter(request.target)}}};
 }
 
-std::optional<std::string_view> DeviceAuthorizer::find_denial(const std::string& token,
+std::optional<std::string_view> DeviceAuthorizer::find_denial(TimePoint now,
+                                                              const std::string& token,
                                                               Duration wall_time) const {
   const TokenVerdict verdict = policy_.verify_token(token, wall_time);
   if (const auto* cause = std::get_if<DenialCause>(&verdict)) return get_denial_cause_name(*cause);
@@ -220,6 +221,9 @@ std::optional<std::string_view> DeviceAuthorizer::find_denial(const std::string&
   if (viewer != nullptr && std::ranges::count(viewer->stream_names, policy_.stream_name) == 0) {
     return "the token is for other streams";
   }
+  if (policy_.is_revoked &&
+      policy_.is_revoked(now, tokens::read_token_claims(token).subject, token))
+    return get_denial_cause_name(DenialCause::revoked_account);
   return std::nullopt;
 }
 

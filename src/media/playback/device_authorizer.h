@@ -11,6 +11,9 @@ struct DevicePolicy {
   ViewerTokenVerifier verify_token;
   std::string stream_name;
   std::size_t max_device_count = 0;
+  // Optional. It gets only valid tokens, and that of each device every second.
+  std::function<bool(TimePoint now, const std::string& subject, const std::string& token)>
+      is_revoked;
 };
 
 // A device is an IP address with the subject of a token. Runs on the HTTP server's thread.
@@ -33,7 +36,7 @@ class DeviceAuthorizer {
 
   [[nodiscard]] http::HttpResponse admit_device(TimePoint now, Duration wall_time,
                                                 const http::HttpRequest& request);
-  [[nodiscard]] std::optional<std::string_view> find_denial(const std::string& token,
+  [[nodiscard]] std::optional<std::string_view> find_denial(TimePoint now, const std::string& token,
                                                             Duration wall_time) const;
   [[nodiscard]] bool remove_idle_device(TimePoint now);
 

@@ -28,7 +28,8 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
   messages_.set_cdn_fallback(options.cdn_fallback);
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
-    server_.emplace(*options.listen_address, options.max_rate, options.cdn, options.device_policy);
+    server_.emplace(*options.listen_address, options.max_rate, options.cdn, options.device_policy,
+                    options.allowed_origins);
     const std::string address = format_address(server_->get_address());
     if (options.device_policy) {
       spdlog::info("devices watch at http://{}/stream.m3u8?access_token=VIEWER_TOKEN", address);

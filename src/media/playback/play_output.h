@@ -22,6 +22,7 @@ struct PlayOutputOptions {
   Bitrate max_rate;                     // The page applies it to the overflow.
   cmaf_gateway::CdnOptions cdn;
   CdnFallback cdn_fallback;
+  std::vector<std::string> allowed_origins;   // Of pages; see page_access.h.
   std::optional<DevicePolicy> device_policy;  // Unset: anyone may read `listen_address`.
 };
 

@@ -8,14 +8,17 @@
 #include "drivers/http/web_assets.h"
 #include "drivers/posix/clock.h"
 #include "media/cmaf_gateway/manifest_responder.h"
+#include "media/playback/page_access.h"
 
 namespace fogrelay::playback {
 
 PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
                                const cmaf_gateway::CdnOptions& cdn,
-                               const std::optional<DevicePolicy>& device_policy)
+                               const std::optional<DevicePolicy>& device_policy,
+                               std::vector<std::string> allowed_origins)
     : server_({.address = address}),
       authorizer_{device_policy},
+      allowed_origins_{std::move(allowed_origins)},
       status_{.max_rate = max_rate},
       cdn_proxy_{server_, cdn},
       gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
@@ -23,7 +26,11 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
   if (authorizer_) {
     server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_device_request, this));
   } else {
-    server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_request, this));
+    server_.set_interceptor([this](const http::HttpRequest& request, const auto& responder) {
+      std::optional<http::HttpResponse> refusal = find_page_refusal(request, allowed_origins_);
+      if (refusal) responder->send(std::move(*refusal));
+      return refusal || intercept_request(request, responder);
+    });
   }
   frame_source_.add_sink(page_service_);
   http::add_asset_routes(server_, "player/index.html");
@@ -100,7 +107,9 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
                 interruption = messages.get_interruption(),
                 overflow_url = messages.get_overflow_url(now),
                 overflow_urls = messages.list_overflow_urls(now),
-                cdn_max_rate = messages.get_cdn_max_rate()] {
+                cdn_max_rate = messages.get_cdn_max_rate(),
+                is_denied = messages.is_denial_final()] {
+    gateway_.set_denied(is_denied);
     status_.overflow_urls = overflow_urls;
     status_.cdn_max_rate = cdn_max_rate;
     cdn_proxy_.set_max_rate(cdn_max_rate);

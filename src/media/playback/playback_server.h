@@ -19,9 +19,10 @@ namespace fogrelay::playback {
 class PlaybackServer {
  public:
   // Throws std::runtime_error if `address` cannot be bound. With `device_policy`, it serves only
-  // the stream, and only to devices with a valid token.
+  // the stream, and only to devices with a valid token. Without it, find_page_refusal applies.
   PlaybackServer(const Address& address, Bitrate max_rate, const cmaf_gateway::CdnOptions& cdn,
-                 const std::optional<DevicePolicy>& device_policy);
+                 const std::optional<DevicePolicy>& device_policy,
+                 std::vector<std::string> allowed_origins);
   ~PlaybackServer() { server_.stop(); }
 
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
@@ -69,6 +70,7 @@ class PlaybackServer {
   bool follows_skip_ = false;
   // For the server's thread.
   std::optional<DeviceAuthorizer> authorizer_;
+  std::vector<std::string> allowed_origins_;
   TsBroadcaster broadcaster_;
   FrameSource frame_source_;
   HlsService hls_service_{frame_source_};

@@ -6,6 +6,7 @@
 
 #include "base/stream/notice_text.h"
 #include "base/stream/overflow_url.h"
+#include "wire/denial.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -14,6 +15,16 @@ constexpr Duration denial_timeout = 3s;
 constexpr Duration silence_timeout = 3s;
 constexpr Duration overflow_delay = 500ms;
 constexpr std::size_t max_listed_edge_count = 4;
+
+// `detail` is that of PlayerNotice::access_denied.
+bool names_final_denial(std::string_view detail) {
+  for (std::size_t index = 0; index < denial_cause_names.size(); ++index) {
+    if (ends_session(static_cast<DenialCause>(index)) &&
+        detail.find(denial_cause_names[index]) != std::string_view::npos)
+      return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -82,6 +93,7 @@ void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::stri
     case PlayerNotice::access_denied:
       message.append(" ").append(denial_advice_);
       interruptions_[Cause::denied] = message;
+      is_denial_final_ = names_final_denial(detail);
       is_stopped_ = true;
       denial_deadline_ = std::min(denial_deadline_, now + denial_timeout);
       break;

@@ -39,6 +39,10 @@ class ViewerMessages {
   }
   // True if an edge refused the token, and no other has accepted it within a timeout.
   [[nodiscard]] bool is_access_denied(TimePoint now) const { return now >= denial_deadline_; }
+  // True while a server refuses the account itself. The CDN must not replace the stream then.
+  [[nodiscard]] bool is_denial_final() const {
+    return is_denial_final_ && interruptions_.contains(Cause::denied);
+  }
 
  private:
   // In order of precedence.
@@ -58,6 +62,7 @@ class ViewerMessages {
   TimePoint overflow_time_ = infinite_future;
   TimePoint silence_deadline_ = infinite_future;
   TimePoint denial_deadline_ = infinite_future;
+  bool is_denial_final_ = false;  // Of the latest denial.
   bool is_waiting_ = false;
   bool is_stopped_ = false;  // The next chunk is announced.
 };

@@ -78,6 +78,7 @@ void LocalOutput::handle_timeout(TimePoint now) {
       url ? std::optional(playback::AdmissionWait{messages_.get_interruption(), *url})
           : std::nullopt);
   frame_source_.handle_timeout(now);
+  cmaf_.get_gateway().set_denied(messages_.is_denial_final());
   cmaf_.get_gateway().handle_timeout(now);
   answer_requests(now);
   server_.handle_timeout(now);
