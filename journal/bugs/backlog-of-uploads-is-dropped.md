@@ -9,4 +9,7 @@ were missing too.
 
 **Fix.** A follower of uploads never jumps, and starts with the last 60 s. The pacer marks what is too late to send.
 
-**Tests.** `SourceEvidenceTest.BacklogOfUploadsIsPassedOn`.
+A backlog that was longer than the manifest's window still lost uploads, because the reader saw only the newest version. The store now serves the
+unread versions in turn. With a slow etcd, `test_cmaf_faults.py` also lost the uploads from before the first election. The first term now sends the last 6 s.
+
+**Tests.** `UploadStoreTest.ReaderGetsEachPlaylistOfABacklog`, `CmafFirstTermTest` and `SourceEvidenceTest.BacklogOfUploadsIsPassedOn`.

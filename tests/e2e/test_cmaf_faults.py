@@ -54,6 +54,7 @@ class FaultRun:
         arguments = ["--input", self.source.input_url, "--mean-rate-kbps", 1200]
         arguments += ["--origin-count", 3, *SMALL_CLUSTER]
         self.cluster = Cluster(pool, pool.directory / "cluster", arguments)
+        wait_for_leader(self.cluster.get_members("origin"))
         if transport == "push":
             self.source.start_run()
         self.gateway = Gateway(self.cluster)

@@ -36,6 +36,7 @@ void PlaylistFollower::advance_downloads() {
     } catch (const SourceError& error) {
       context_.report_error(url_, error.what());
     }
+    if (context_.is_new_upload(download->get_body(), upload_hash_)) reload_time_ = context_.now;
   }
   if (regression_check_.poll_restart()) {
     // Viewers have no part of a withheld playlist, so they need no further reset.

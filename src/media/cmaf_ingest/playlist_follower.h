@@ -89,6 +89,7 @@ class PlaylistFollower {
 
   std::unique_ptr<Download> playlist_download_;
   TimePoint reload_time_;
+  std::size_t upload_hash_ = 0;
   std::string text_;  // These three are of the newest version.
   std::optional<MediaPlaylist> playlist_;
   TimePoint version_time_ = context_.now;

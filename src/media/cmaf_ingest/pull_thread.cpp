@@ -54,7 +54,10 @@ void PullThread::update_status(TimePoint now, const PullStatus& status) {
         "mean_rate_kbps held back; the origin stores them",
         name, status.discarded_size - previous.discarded_size);
   }
-  if (previous.delivery_interval == 0s && status.delivery_interval > max_low_latency_interval) {
+  // FFmpeg's first MPD does not yet state its chunks, so the second segment decides.
+  if (status.delivery_interval <= max_low_latency_interval) low_latency_time_ = now;
+  if (now - low_latency_time_ > status.delivery_interval + max_low_latency_interval &&
+      !std::exchange(has_logged_delay_, true)) {
     spdlog::warn(
         "input {}: the source has no low-latency parts, so fogrelay adds up to {:.1f} s of delay",
         name, to_seconds(status.delivery_interval));

@@ -40,6 +40,8 @@ class PullThread {
   PullStatus status_;
   std::string logged_problem_;
   TimePoint log_time_ = infinite_past;
+  TimePoint low_latency_time_ = infinite_past;  // When the source last had no long segments.
+  bool has_logged_delay_ = false;
   std::jthread thread_;
 };
 

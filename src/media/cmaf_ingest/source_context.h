@@ -1,6 +1,8 @@
 // What the parts that follow one source share.
 #pragma once
 
+#include <utility>
+
 #include "drivers/http_client/http_client.h"
 #include "drivers/http_client/http_url.h"
 #include "media/cmaf/source_description.h"
@@ -72,6 +74,12 @@ struct SourceContext {
   }
   // Of the media before the live edge that StartPosition::backlog includes.
   [[nodiscard]] Duration get_backlog_duration() const { return is_pushed ? upload_retention : 10s; }
+  // The store serves the versions of a manifest in turn, so a new one may have a successor already.
+  [[nodiscard]] bool is_new_upload(std::string_view manifest, std::size_t& previous_hash) const {
+    if (!is_pushed) return false;
+    const std::size_t hash = std::hash<std::string_view>{}(manifest);
+    return std::exchange(previous_hash, hash) != hash;
+  }
   // `continues_position`: the manifest could be one of the previous run.
   [[nodiscard]] StartPosition choose_start_position(bool continues_position) const;
   // `videos` is not empty. A period of advertisements may have fewer than the match.

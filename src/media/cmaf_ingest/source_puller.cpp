@@ -53,6 +53,7 @@ void SourcePuller::advance_downloads() {
     if (manifest_download_ && manifest_download_->poll_completion()) {
       const std::unique_ptr<Download> download = std::move(manifest_download_);
       reload_time_ = context_.now + follower_->get_reload_interval();
+      if (context_.is_new_upload(download->get_body(), upload_hash_)) reload_time_ = context_.now;
       follower_->handle_manifest(std::string{download->get_body()});
     }
     context_.stall.clear();

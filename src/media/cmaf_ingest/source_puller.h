@@ -37,6 +37,7 @@ class SourcePuller {
   std::unique_ptr<ManifestFollower> follower_;
   std::unique_ptr<Download> manifest_download_;
   TimePoint reload_time_;
+  std::size_t upload_hash_ = 0;
   std::uint64_t restart_count_ = 0;
 };
 

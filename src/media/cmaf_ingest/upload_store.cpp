@@ -43,6 +43,18 @@ UploadKind classify_upload(const UploadedObject& object) {
   return is_manifest ? UploadKind::manifest : UploadKind::segment;
 }
 
+// A large manifest has a long window, so its newest version lists the whole backlog.
+void keep_unread_versions(UploadedObject& manifest, const UploadStore::ObjectPointer& previous) {
+  constexpr std::size_t max_version_count = 256;
+  constexpr std::size_t max_version_size = 32768;
+  manifest.unread_versions = std::exchange(previous->unread_versions, {});
+  if (previous->is_read || previous->content == manifest.content ||
+      previous->content.size() > max_version_size)
+    return;
+  manifest.unread_versions.push_back(previous);
+  if (manifest.unread_versions.size() > max_version_count) manifest.unread_versions.pop_front();
+}
+
 // Throws SourceError.
 std::uint64_t parse_end_sequence(const UploadedObject& playlist) {
   return parse_media_playlist(playlist.content).get_version().sequence;
@@ -146,6 +158,9 @@ void UploadStore::finish_upload(TimePoint now, const ObjectPointer& object) {
   if (object->kind == UploadKind::header && previous_kind != UploadKind::header)
     record_initialization(*object);
   if (current) object->is_requested |= current->is_requested;
+  if (current && current != object && object->kind == UploadKind::manifest &&
+      current->is_requested && current->serial >= run_serial_)
+    keep_unread_versions(*object, current);
   objects_[object->path] = object;
   if (object->kind != UploadKind::header) return;
   header_serial_ = std::max(header_serial_, object->serial);
@@ -166,6 +181,11 @@ UploadStore::ObjectPointer UploadStore::request_object(TimePoint now, const std:
   ObjectPointer object = find_object(path);
   if (object && object->state == UploadState::complete) object->use_time = now;
   if (object) object->is_requested = true;
+  if (object && !object->unread_versions.empty()) {
+    ObjectPointer version = object->unread_versions.front();
+    object->unread_versions.pop_front();
+    return version;
+  }
   return object;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <optional>
 
 #include "base/units.h"
@@ -27,6 +28,8 @@ struct UploadedObject {
   bool is_requested = false;
   bool is_read = false;                              // A reader has received its last byte.
   std::shared_ptr<UploadedObject> previous_version;  // Null once this one is complete.
+  // Of a manifest, oldest first. A backlog of uploads can be longer than the manifest's window.
+  std::list<std::shared_ptr<UploadedObject>> unread_versions;
 
   // A media playlist may have any name, and may start with a byte order mark.
   [[nodiscard]] bool is_playlist_or_mpd() const;

@@ -49,7 +49,12 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
   term_start_time_ = now;
   published_objects_ = {config_, chain, chain_duration};
   replay_count_ = omitted_count_ = 0;
-  if (chain.empty()) return false;
+  if (chain.empty()) {  // Late input must follow a published chunk, so only the rest is replayed.
+    is_replay_late_ = false;
+    replay_count_ = static_cast<std::size_t>(std::ranges::count_if(
+        runs_, [&](const Run& run) { return now - run.arrival_time <= max_replay_duration; }));
+    return false;
+  }
   const auto is_published = [this](const Run& run) {
     return published_objects_.contains_record(run.get_record());
   };

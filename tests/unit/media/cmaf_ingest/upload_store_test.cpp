@@ -271,5 +271,13 @@ TEST_F(UploadStoreTest, FilesOfRelease040OpenAndGetAChecksum) {
   EXPECT_EQ(read_content("/init.mp4"), "none");
 }
 
+TEST_F(UploadStoreTest, ReaderGetsEachPlaylistOfABacklog) {
+  add_upload(0s, "/video.m3u8", format_playlist(1));
+  EXPECT_EQ(read_content("/video.m3u8"), format_playlist(1));
+  for (const int sequence : {2, 3, 3, 4}) add_upload(10s, "/video.m3u8", format_playlist(sequence));
+  for (const int sequence : {2, 3, 4, 4})
+    EXPECT_EQ(read_content("/video.m3u8"), format_playlist(sequence));
+}
+
 }  // namespace
 }  // namespace fogrelay::cmaf_ingest

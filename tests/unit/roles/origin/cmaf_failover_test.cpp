@@ -367,5 +367,20 @@ TEST_F(CmafFailoverTest, InputThatTheIngestMarksAsLateIsStoredButNotSent) {
   expect_exact_objects(read_late_input(1));
 }
 
+class CmafFirstTermTest : public CmafFailoverTest {
+  void SetUp() override {}
+};
+
+TEST_F(CmafFirstTermTest, InputFromBeforeTheFirstElectionIsPublished) {
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(false);
+  pull_source();
+  cluster.run_for(2s);
+  is_source_stalled = false;
+  cluster.run_for(3s);
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(true);
+  cluster.run_for(9s);
+  expect_exact_objects();
+}
+
 }  // namespace
 }  // namespace fogrelay::origin
