@@ -54,3 +54,12 @@ An older manifest was a restart after 2 s, which a cache also causes. Now the or
 a manifest that is over four segments older is a restart at once, and any other after a segment duration.
 
 A new run is carried from its first segment, and an origin with uploads starts with those in its store.
+
+## Delay and overhead
+
+Three pairs of simultaneous runs of `tests/e2e/measure_cmaf.py`, on a machine with a load of 45 to 65 on 32 cores, show no cost on loopback. The load explains the p99 of both.
+
+| Source | Release 0.4.0: median, p99, overhead | With this design |
+|---|---|---|
+| Chunked DASH | 0.05 s, 0.14 to 0.23 s, 4.5% | 0.05 s, 0.10 to 0.15 s, 4.4 to 4.7% |
+| HLS parts | 0.18 to 0.19 s, 0.35 to 0.54 s, 4.7 to 4.8% | 0.18 to 0.19 s, 0.36 to 0.52 s, 4.7 to 4.8% |
