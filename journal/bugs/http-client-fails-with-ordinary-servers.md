@@ -10,4 +10,5 @@ joins its resolver thread.
 **Fix.** An origin returns cookies, asks for `identity`, and repeats a request with decoding if the server compresses anyway. All requests
 use HTTP/1.1, which costs a connection for each concurrent request. `CURLOPT_QUICK_EXIT` detaches the resolver.
 
-**Tests.** `test_source_with_cookies_and_gzip_plays`.
+**Tests.** `test_source_with_cookies_and_gzip_plays` and `test_origin_replaces_connections_that_a_firewall_drops`. Only the tester's script covers the
+name server.

@@ -8,7 +8,7 @@ import time
 from dataclasses import dataclass, field
 from http.server import ThreadingHTTPServer
 
-from cmaf_sources import ObjectHandler, encrypted_source
+from cmaf_sources import ObjectHandler, encrypted_source, start_nginx
 from operator_commands import find_free_port
 from processes import wait_until
 from test_cmaf import DASH_OPTIONS, LOW_LATENCY_OPTIONS
@@ -124,20 +124,13 @@ class NginxSource(FaultSource):
             (self.directory / prefix[1:]).mkdir(parents=True, exist_ok=True)
         port = find_free_port()
         self.input_url = f"http://127.0.0.1:{port}{self.manifest_path}"
-        temporary_paths = "".join(
-            f"{kind}_temp_path {pool.directory}/nginx;"
-            for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-        )
-        config_path = pool.directory / "nginx.conf"
         # Manifests pass through this server, which records each version that an origin gets.
-        config_path.write_text(
-            f"daemon off; master_process off; pid {pool.directory}/nginx.pid; events {{}}"
-            f"http {{ access_log off; log_not_found off; {temporary_paths}"
-            f"server {{ listen 127.0.0.1:{port}; root {self.directory};"
+        start_nginx(
+            pool,
+            f"listen 127.0.0.1:{port}; root {self.directory};"
             "if (-f $request_filename.lost) { return 404; }"
-            f"location ~ (mpd|m3u8)$ {{ proxy_pass http://127.0.0.1:{self.server_port}; }} }} }}"
+            f"location ~ (mpd|m3u8)$ {{ proxy_pass http://127.0.0.1:{self.server_port}; }}",
         )
-        pool.start_process("nginx", ["nginx", "-e", "stderr", "-c", config_path])
 
     def prepare_run(self, _run):
         for path in self.directory.rglob("*.lost"):

@@ -190,6 +190,20 @@ class Source(ObjectServer):
         return [*lines, f"#EXT-X-PRELOAD-HINT:TYPE=PART,{location}"]
 
 
+def start_nginx(pool, server_directives):
+    temporary_paths = "".join(
+        f"{kind}_temp_path {pool.directory}/nginx;"
+        for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    )
+    config_path = pool.directory / "nginx.conf"
+    config_path.write_text(
+        f"daemon off; master_process off; pid {pool.directory}/nginx.pid; events {{}}"
+        f"http {{ access_log off; log_not_found off; {temporary_paths}"
+        f"server {{ {server_directives} }} }}"
+    )
+    pool.start_process("nginx", ["nginx", "-e", "stderr", "-c", config_path])
+
+
 class NoRedirectHandler(urllib.request.HTTPRedirectHandler):
     def redirect_request(self, *_):
         return None

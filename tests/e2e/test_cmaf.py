@@ -3,17 +3,23 @@
 Unless a test sets cdn_url, its gateway has no CDN, so each byte has come through fogrelay.
 """
 
+import contextlib
 import gzip
+import http.client
 import itertools
 import os
 import re
+import select
 import signal
+import socket
+import socketserver
 import ssl
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cmaf_sources import LICENCE, Gateway, Source, SourceHandler
+from cmaf_sources import LICENCE, Gateway, Source, SourceHandler, start_nginx
 from operator_commands import Operator, find_free_port
 from processes import run_command, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
@@ -281,8 +287,8 @@ def test_other_requests_reach_only_the_configured_hosts(source, pool, start_clus
     assert preflight.headers["Access-Control-Allow-Headers"] == "authorization"
 
 
-def test_https_source_needs_a_trusted_certificate(source, pool, start_cluster, tmp_path):
-    certificate_path, key_path = tmp_path / "certificate.pem", tmp_path / "key.pem"
+def create_certificate(directory):
+    certificate_path, key_path = directory / "certificate.pem", directory / "key.pem"
     run_command(
         *"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=source".split(),
         "-addext",
@@ -292,6 +298,52 @@ def test_https_source_needs_a_trusted_certificate(source, pool, start_cluster, t
         "-keyout",
         key_path,
     )
+    return certificate_path, key_path
+
+
+class FirewallHandler(socketserver.BaseRequestHandler):
+    """Forwards a connection until the server's `generation` changes, and then discards its data."""
+
+    def handle(self):
+        generation = self.server.generation
+        with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
+            peers = {self.request: upstream, upstream: self.request}
+            while data := (sender := select.select(peers, [], [])[0][0]).recv(65536):
+                if generation == self.server.generation:
+                    peers[sender].sendall(data)
+
+
+def test_origin_replaces_connections_that_a_firewall_drops(source, pool, start_cluster, tmp_path):
+    certificate_path, key_path = create_certificate(tmp_path)
+    port = find_free_port()
+    start_nginx(
+        pool,
+        f"listen 127.0.0.1:{port} ssl http2; ssl_certificate {certificate_path};"
+        f"ssl_certificate_key {key_path}; location / {{ proxy_pass {source.url}; }}",
+    )
+    start_ffmpeg_dash(source, "-use_timeline 1")
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FirewallHandler) as firewall:
+        firewall.daemon_threads, firewall.generation = True, 0
+        firewall.target = ("127.0.0.1", port)
+        threading.Thread(target=firewall.serve_forever, daemon=True).start()
+        url = f"https://127.0.0.1:{firewall.server_address[1]}/hls/live.mpd"
+        cluster = start_cluster("--input", url, "--input-ca-file", certificate_path, *SMALL_CLUSTER)
+        gateway = Gateway(cluster)
+        firewall.generation += 1
+        template = FFMPEG_TEMPLATES[0]
+        source.wait_for_object(template.format(source.get_latest_number(template) + 3))
+
+        def has_latest_segment():
+            path = template.format(source.get_latest_number(template))
+            with contextlib.suppress(http.client.IncompleteRead):
+                return gateway.open_path(path).read() == source.wait_for_object(path)
+
+        wait_until(has_latest_segment, "a segment from a new connection")
+        firewall.shutdown()
+
+
+def test_https_source_needs_a_trusted_certificate(source, pool, start_cluster, tmp_path):
+    certificate_path, key_path = create_certificate(tmp_path)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate_path, key_path)
     tls_server = Source(pool)

@@ -13,6 +13,7 @@ constexpr std::size_t max_pulled_absent_count = 8;
 constexpr std::size_t max_pushed_absent_count = 128;
 constexpr Duration period_end_tolerance = 50ms;
 constexpr Duration clock_tolerance = 2s;
+constexpr Duration assumed_segment_duration = 10s;  // Of an empty timeline.
 constexpr Duration max_lead = 10s;
 constexpr Duration min_write_pause = 500ms;  // After it, a file has probably stopped growing.
 constexpr Duration creation_poll_interval = 25ms;
@@ -48,9 +49,7 @@ void RepresentationFollower::update_representation(const Representation& represe
   timing_ = timing;
   if (start_position_) choose_first_segment();
   update_next_segments();
-  if (initialization_ || representation.initialization_template.empty() ||
-      !is_in_period(next_ ? next_->time : first_time_))
-    return;
+  if (initialization_ || representation.initialization_template.empty() || has_ended()) return;
   HttpUrl url = context_.resolve_any_url(
       base_url_, representation.expand_template(representation.initialization_template, {}));
   if (context_.is_external(url)) return;
@@ -59,17 +58,13 @@ void RepresentationFollower::update_representation(const Representation& represe
 }
 
 void RepresentationFollower::advance_downloads() {
-  const bool has_ended = !is_in_period(next_ ? next_->time : first_time_);
-  if (has_ended && entries_.empty()) return finish_period();
+  if (has_ended() && entries_.empty()) return finish_period();
   if (initialization_) initialization_->advance_download();
   // The initialization segment's modification time identifies the files of the run.
   if (initialization_ && !initialization_->has_response()) return;
+  finish_last_segment();
   bool has_absent_entry = false;
   for (auto& [time, entry] : entries_) {
-    if (!is_in_period(time + entry.segment.duration) &&
-        get_period_time() >= get_end_time(entry.segment) + lag_ + clock_tolerance) {
-      entry.download->mark_finished();  // No successor will show it.
-    }
     entry.download->advance_download(get_poll_interval(entry, !has_absent_entry));
     has_absent_entry |= !newest_ || time > newest_->time;
   }
@@ -81,12 +76,37 @@ void RepresentationFollower::advance_downloads() {
   observe_stream_end();
   std::erase_if(entries_, [](const auto& entry) { return entry.second.download->is_done(); });
   start_downloads();
-  if (get_period_time() < 0s) progress_time_ = context_.now;
-  if (!has_ended && (!destination_.empty() || representation_.is_audio)) {
-    context_.check_progress(
-        context_.manifest_url, fmt::format("Representation \"{}\"", representation_.id),
-        progress_time_, representation_.to_duration(representation_.get_max_duration()));
-  }
+  check_progress();
+}
+
+bool RepresentationFollower::has_ended() const {
+  if (next_) return !is_in_period(next_->time);
+  return !is_in_period(newest_ ? newest_->time + newest_->duration : first_time_);
+}
+
+bool RepresentationFollower::is_period_over() const {
+  return get_period_time() >= timing_.duration.value_or(Duration::max());
+}
+
+// No successor will show that the packager has finished or lost a period's last segment.
+void RepresentationFollower::finish_last_segment() {
+  if (entries_.empty()) return;
+  const auto& [segment, download] = entries_.rbegin()->second;
+  if (is_in_period(segment.time + segment.duration) ||
+      get_period_time() < get_end_time(segment) + lag_ + clock_tolerance)
+    return;
+  download->mark_finished();
+  if (!newest_ || newest_->time < segment.time) set_newest_segment(segment);
+}
+
+// Text and events may have no segment for a long time.
+void RepresentationFollower::check_progress() {
+  if (get_period_time() < 0s || is_period_over()) progress_time_ = context_.now;
+  if (destination_.empty() && !representation_.is_audio) return;
+  const Duration duration = representation_.to_duration(representation_.get_max_duration());
+  context_.check_progress(context_.manifest_url,
+                          fmt::format("Representation \"{}\"", representation_.id), progress_time_,
+                          duration > 0s ? duration : assumed_segment_duration);
 }
 
 Duration RepresentationFollower::get_end_time(const DashSegment& segment) const {
@@ -155,8 +175,7 @@ void RepresentationFollower::choose_first_segment() {
   if (!latest || position == StartPosition::first_segment) return;
   const std::uint64_t end_time = latest->time + latest->duration;
   const bool is_in_progress = representation_.is_chunked() && !representation_.has_timeline();
-  if (position == StartPosition::backlog &&
-      get_period_time() < timing_.duration.value_or(Duration::max())) {
+  if (position == StartPosition::backlog && !is_period_over()) {
     min_required_time_ = context_.run_index == 0 ? end_time : 0;
     const auto tick_count =
         static_cast<std::uint64_t>(to_seconds(context_.get_backlog_duration()) *
@@ -280,7 +299,8 @@ void RepresentationFollower::start_download(const DashSegment& segment) {
                        .schedule = {is_listed, duration, end_time},
                        .destination = destination_,
                        .initialization = initialization_,
-                       .is_optional = segment.time < min_required_time_,
+                       .is_optional = segment.time < min_required_time_ ||
+                                      (!segment.is_listed && !newest_ && is_period_over()),
                        .handle_start = [this, segment] { start_segment(segment); }};
   entries_[segment.time] = {
       segment, std::make_unique<MediaDownload>(context_, evidence_, std::move(options))};

@@ -39,6 +39,8 @@ class RepresentationFollower {
   [[nodiscard]] Duration get_chunk_duration(const DashSegment& segment) const;
   [[nodiscard]] HttpUrl get_url(const DashSegment& segment) const;
   [[nodiscard]] bool is_in_period(std::uint64_t time) const;
+  [[nodiscard]] bool has_ended() const;  // No further segment is in the period.
+  [[nodiscard]] bool is_period_over() const;
   [[nodiscard]] bool is_finished(const DashSegment& segment) const;
   [[nodiscard]] bool is_request_due(const DashSegment& segment) const;
   [[nodiscard]] Duration get_poll_interval(const Entry& entry, bool is_first_absent) const;
@@ -52,6 +54,8 @@ class RepresentationFollower {
   void observe_downloads();
   void observe_stream_end();
   void start_segment(const DashSegment& segment);
+  void finish_last_segment();
+  void check_progress();
   void finish_period();
 
   SourceContext& context_;

@@ -400,6 +400,32 @@ TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
 INSTANTIATE_TEST_SUITE_P(Sources, NumberedSourceTest, testing::Values(numbered_files),
                          testing::PrintToStringParamName());
 
+using PeriodTest = SourceEvidenceTest;
+
+TEST_P(PeriodTest, PeriodWhoseMediaEndsEarlyIsNotReportedAfterItsEnd) {
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_first(text, "<Period>", R"(<Period duration="PT13S">)");
+    boost::replace_first(text, "</Period>",
+                         R"(</Period><Period><AdaptationSet contentType="video">)"
+                         R"(<Representation/></AdaptationSet></Period>)");
+  };
+  start_stream();
+  run_for(1100ms);
+  is_packager_running = false;
+  run_for(20s);
+  problems.clear();
+  server.absent_paths.clear();
+  run_for(20s);
+  EXPECT_EQ(read_object("/video-6.m4s"), get_packager().get_segment("video", 6));
+  EXPECT_THAT(problems, IsEmpty());
+  EXPECT_THAT(server.absent_paths, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, PeriodTest,
+                         testing::Values(numbered_files, chunked_streams, timeline,
+                                         chunked_timeline),
+                         testing::PrintToStringParamName());
+
 using HlsSourceTest = SourceEvidenceTest;
 
 TEST_P(HlsSourceTest, SessionIsKeptUntilTheSourceRefusesIt) {
