@@ -8,4 +8,7 @@ Status: fixed. Area: Access.
 
 **Fix.** A scheduler's denial, which has the same MAC, ends the session too.
 
-**Test.** `SchedulerStopsARevokedPlayerThatReachesNoEdge`.
+**Wrong first version.** The player stopped at once. If the scheduler got the control first, the player then left its edge before that could deny it, and `sessions` lacked the cause. A player
+whose home edge answers now waits 2 s for that edge's denial.
+
+**Tests.** `SchedulerStopsARevokedPlayerThatReachesNoEdge` and `PlayerLeavesItsEdgeTimeToRecordARevocationThatASchedulerGotFirst`.

@@ -190,7 +190,7 @@ class PlayerImpl final : public Session {
   }
 
   void shut_down(TimePoint now) override {
-    if (!is_shut_down_ && lease_.is_active() && !notices_.find_session_denial()) {
+    if (!is_shut_down_ && lease_.is_active() && !notices_.find_session_denial(now)) {
       for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
         if (subscription != nullptr) subscription->release_overdue_chunks(now);
       }
@@ -453,7 +453,7 @@ class PlayerImpl final : public Session {
 
   // Fog nodes and the keys already received would sustain the stream, so the player ends it itself.
   [[nodiscard]] bool stop_if_denied(TimePoint now) {
-    const std::optional<DenialCause> cause = notices_.find_session_denial();
+    const std::optional<DenialCause> cause = notices_.find_session_denial(now);
     if (!cause) return false;
     timeline_.run_tick(now);  // It logs what a late player has missed by now.
     shut_down(now);

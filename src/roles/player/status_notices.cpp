@@ -5,6 +5,9 @@
 namespace fogrelay::player {
 namespace {
 
+// After a scheduler's denial, the home edge has this time to send its own, which it also records.
+constexpr Duration edge_denial_timeout = 2s;
+
 // A refused handshake from before the admission is outdated, because an edge has accepted one.
 bool has_current_denial(const Connection& server, const PlayerLease& lease) {
   const bool was_admitted = lease.is_active() || lease.has_ended();
@@ -80,17 +83,22 @@ bool StatusNotices::report_starvation() {
   return true;
 }
 
-std::optional<DenialCause> StatusNotices::find_session_denial() const {
+std::optional<DenialCause> StatusNotices::find_session_denial(TimePoint now) const {
   if (!lease_.is_active()) return std::nullopt;
-  const auto find_denial = [this](const auto& servers) -> std::optional<DenialCause> {
-    for (const Connection& server : servers) {
-      if (has_current_denial(server, lease_) && ends_session(server.get_denial_cause()))
-        return server.get_denial_cause();
-    }
-    return std::nullopt;
+  const auto has_final_denial = [this](const Connection& server) {
+    return has_current_denial(server, lease_) && ends_session(server.get_denial_cause());
   };
-  const std::optional<DenialCause> cause = find_denial(client_.get_edges());
-  return cause ? cause : find_denial(schedulers_);
+  bool has_edge_contact = false;
+  for (const EdgeConnection& edge : client_.get_edges()) {
+    if (has_final_denial(edge)) return edge.get_denial_cause();
+    has_edge_contact |= edge.is_home && edge.is_established() && !edge.is_silent(now);
+  }
+  for (const Connection& scheduler : schedulers_) {
+    if (has_final_denial(scheduler) &&
+        (!has_edge_contact || now - scheduler.get_denial_time() >= edge_denial_timeout))
+      return scheduler.get_denial_cause();
+  }
+  return std::nullopt;
 }
 
 void StatusNotices::report_session_denial(DenialCause cause) {

@@ -26,7 +26,7 @@ class StatusNotices {
   // For the end of an admission, which has its own notice.
   void clear_starvation() { is_starved_ = false; }
   // The cause with which an edge or a scheduler has ended the admitted session.
-  [[nodiscard]] std::optional<DenialCause> find_session_denial() const;
+  [[nodiscard]] std::optional<DenialCause> find_session_denial(TimePoint now) const;
   void report_session_denial(DenialCause cause);
   void collect_metrics(MetricSink& sink) const;
 

@@ -301,7 +301,7 @@ TEST(AccountTest, SchedulerStopsARevokedPlayerThatReachesNoEdge) {
   TestNode& player = add_player(cluster, "revoked");
   cluster.run_for(5s);
   cluster.get_edges()[0]->filter_datagram = [&](const Address& source, Bytes&) {
-    return source != player.address;
+    return source.ip != player.address.ip;
   };
   cluster.run_for(10s);
   ASSERT_TRUE(is_playing(cluster, player));
@@ -326,6 +326,19 @@ TEST(AccountTest, ResumedPlayerIsTheOneThatTheLimitStops) {
     EXPECT_TRUE(is_playing(cluster, running)) << suspension / 1s;
     EXPECT_FALSE(is_playing(cluster, resumed)) << suspension / 1s;
   }
+}
+
+TEST(AccountTest, PlayerLeavesItsEdgeTimeToRecordARevocationThatASchedulerGotFirst) {
+  SmallCluster cluster{{}, 30, 24};
+  cluster.run_for(3s);
+  const TestNode& player = add_player(cluster, "revoked");
+  cluster.run_for(5s);
+  dynamic_cast<scheduler::Scheduler&>(*cluster.get_schedulers()[0]->node)
+      .set_revoked_viewers({cluster.get_keys().derive_viewer_id("revoked")});
+  cluster.run_for(1500ms);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
+  cluster.run_for(5s);
+  EXPECT_FALSE(is_playing(cluster, player));
 }
 
 }  // namespace
