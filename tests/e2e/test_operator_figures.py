@@ -65,6 +65,7 @@ class Views:
                 with contextlib.suppress(OSError):
                     samples += self.fetch_page_document("cluster")["samples"][-3:]
                 counts = [sum(sample[key] or 0 for key in VIEWER_STATES) for sample in samples]
+                counts += [track["viewers"] or 0 for track in samples[0]["tracks"]]
                 self.max_viewer_count = max(self.max_viewer_count, *counts)
 
         thread = threading.Thread(target=poll_counts)
@@ -151,8 +152,8 @@ def add_counts(left: Counts, right: Counts) -> Counts:
 
 
 @pytest.fixture
-def views(start_cluster: Any, stream_path: Any) -> Views:
-    return Views(start_cluster("--input", stream_path, "--site-count", 3, "--fog-count", 0))
+def views(start_cluster: Any) -> Views:
+    return Views(start_cluster("--site-count", 3, "--fog-count", 0))
 
 
 def test_all_views_have_the_players_plays_and_skips(views: Views) -> None:

@@ -43,7 +43,7 @@
 
 /**
  * @typedef {Server & {active: boolean}} Origin
- * @typedef {Server & Record<"admitted" | "delay_p99_ms" | "skipped_chunks" | "repairs_per_s"
+ * @typedef {Server & Record<"viewers" | "delay_p99_ms" | "skipped_chunks" | "repairs_per_s"
  *   | "sent_mbps" | "cap_mbps", Figure>} Edge
  * @typedef {Server & Record<"fog_nodes" | "fog_loss" | "slots" | "needed_slots", Figure>} Scheduler
  * @typedef {{edge: Edge, scheduler: Scheduler}} Site

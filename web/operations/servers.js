@@ -30,7 +30,7 @@ const COLUMNS = [
     label: "Scheduler",
     createContent: ({ scheduler }, cluster) => createHealth(cluster, scheduler),
   },
-  { label: "Viewers", topic: "playing", createContent: ({ edge }) => formatCount(edge.admitted) },
+  { label: "Viewers", topic: "playing", createContent: ({ edge }) => formatCount(edge.viewers) },
   { label: "Delay", topic: "delay", createContent: ({ edge }) => formatDelay(edge.delay_p99_ms) },
   { label: "Skips", topic: "skips", createContent: ({ edge }) => formatCount(edge.skipped_chunks) },
   { label: "Fog nodes", createContent: ({ scheduler }) => formatCount(scheduler.fog_nodes) },

@@ -37,7 +37,7 @@ void count_viewers(std::vector<TrackSummary>& tracks, const ServerStatus& status
   for (TrackSummary& summary : tracks) {
     const auto track = std::ranges::find(status.tracks, summary.id, &TrackStatus::id);
     const double player_count =
-        track == status.tracks.end() ? 0 : get_metric_value(track->metrics, "edge_track_players");
+        track == status.tracks.end() ? 0 : get_metric_value(track->metrics, "edge_track_viewers");
     summary.viewer_count = summary.viewer_count.value_or(0) + player_count;
   }
 }

@@ -44,7 +44,7 @@ json describe_server(const admin::ServerReply& reply, const ServerHistory& histo
   if (role == Role::origin) {
     server["active"] = reply.status && reply.status->is_active;
   } else if (role == Role::edge) {
-    set_figure("admitted", admin::find_metric(reply, "edge_players_admitted"));
+    set_figure("viewers", admin::count_served_viewers(reply));
     set_figure("delay_p99_ms", admin::find_delay_p99(reply), 1000);
     set_figure("skipped_chunks", reply.status ? history.get_skipped_count() : admin::Figure{});
     set_figure("repairs_per_s", history.get_rate(repair_stripes));

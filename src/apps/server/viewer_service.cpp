@@ -226,6 +226,11 @@ void ViewerService::collect_status(admin::ServerStatus& status) {
     if (names.first.empty() && figures.viewer_counts == decltype(figures.viewer_counts){}) continue;
     status.viewer_groups.push_back({names.first, names.second, create_metrics(figures)});
   }
+  for (admin::TrackStatus& track : status.tracks) {
+    admin::MetricCollector{track.metrics}.add_count(
+        "edge_track_viewers", "Playing, starved and stalled viewers on the track.",
+        meter_.count_track_viewers({track.id}));
+  }
   admin::MetricCollector sink{status.metrics};
   sink.add_count("edge_player_played_chunks_total", "Chunks that players report as played.",
                  counts.played_count);

@@ -13,6 +13,10 @@ constexpr Duration first_progress_timeout = 10s;
 constexpr double max_chunk_rate_ratio = 2;
 constexpr Duration max_backlog = 10s;  // Of the chunks before its admission.
 constexpr Duration max_age = 24h;
+// A player that returns within it is not a further start.
+constexpr Duration entry_timeout = 20s;
+// A player whose last answer was lost repeats its offer when it returns.
+constexpr Duration open_offer_timeout = 10min;
 constexpr std::size_t max_player_count = 1'000'000;
 
 ClientKind get_client_kind(const edge::PlayerSample& sample) {
@@ -26,6 +30,11 @@ Duration clamp_age(Duration age) { return std::clamp(age, Duration{}, max_age); 
 
 ViewerTotals& get_increase(GroupFigures& group) {
   return group.increase ? *group.increase : group.increase.emplace();
+}
+
+bool is_served(ViewerState state) {
+  return state == ViewerState::playing || state == ViewerState::starved ||
+         state == ViewerState::stalled;
 }
 
 // True if the player and the edge both know of the admission. Up to four edges admit a player, and
@@ -85,6 +94,10 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
       std::exchange(player->played_total, update.totals.played_count) != update.totals.played_count)
     player->progress_time = now;
   if (is_admission_confirmed(sample) && !update.is_leaving) add_admission(now, sample, *player);
+  if (player->track_id != sample.status.track_id) {
+    set_state(*player, ViewerState::gone);
+    player->track_id = sample.status.track_id;
+  }
   if (!is_outdated) set_state(*player, find_state(now, sample, *player));
 }
 
@@ -109,8 +122,8 @@ ViewerMeter::Player* ViewerMeter::find_or_add_player(TimePoint now,
                       .counted_time = now,
                       .progress_time = now,
                       .send_time = update.send_time,
+                      .base = accepted,
                       .reported = accepted,
-                      .counted = accepted,
                       .delay_count = accepted.played_count,
                       .client = client,
                       .has_stream_name = !sample.stream_name.empty()};
@@ -161,7 +174,14 @@ void ViewerMeter::set_state(Player& player, ViewerState state) {
   auto& counts = player.group->viewer_counts;
   if (player.state != ViewerState::gone) --counts.at(static_cast<std::size_t>(player.state));
   if (state != ViewerState::gone) ++counts.at(static_cast<std::size_t>(state));
+  if (is_served(state) != is_served(player.state))
+    track_viewer_counts_[player.track_id] += is_served(state) ? 1 : -1;
   player.state = state;
+}
+
+std::uint32_t ViewerMeter::count_track_viewers(TrackId track_id) const {
+  const auto entry = track_viewer_counts_.find(track_id);
+  return entry == track_viewer_counts_.end() ? 0 : entry->second;
 }
 
 void ViewerMeter::advance_time(TimePoint now) {
@@ -169,8 +189,10 @@ void ViewerMeter::advance_time(TimePoint now) {
     Player& player = entry.second;
     add_time(now, player);
     if (now - player.sample_time > viewer_silence_timeout) set_state(player, ViewerState::gone);
-    // A player that returns within the grace period is not a further start.
-    return now - player.sample_time > 5 * viewer_silence_timeout;
+    if (now - player.sample_time <= entry_timeout) return false;
+    player.has_started = false;
+    player.request_time = now;
+    return !player.has_open_offer || now - player.sample_time > open_offer_timeout;
   });
 }
 
@@ -204,12 +226,14 @@ void ViewerMeter::add_counts(TimePoint now, const edge::PlayerSample& sample, Pl
   const double max_chunk_count = max_chunk_rate_ratio * to_seconds(duration) /
                                  to_seconds(std::max<Duration>(sample.min_chunk_interval, 1ms));
   player.reported = get_reported_counts(sample, player.reported);
+  player.has_open_offer =
+      update.report && update.report->offered != ViewerCounts{} && !update.is_leaving;
   // Returns the change. What exceeds `limit` stays in `reported`, and may count later.
   const auto count_member = [&](std::uint32_t ViewerCounts::*member, double limit) {
-    const auto count = static_cast<std::uint32_t>(std::min<double>(player.reported.*member, limit));
-    const std::uint32_t previous_count = std::exchange(player.counted.*member, count);
-    // A player that lowers its counts takes away no more than it could have added.
-    return std::int64_t{count} - static_cast<std::int64_t>(std::min<double>(previous_count, limit));
+    const auto count = static_cast<std::uint32_t>(
+        std::clamp<double>(static_cast<double>(player.reported.*member) - player.base.*member, 0,
+                           std::max<double>(limit, player.counted.*member)));
+    return std::int64_t{count} - std::exchange(player.counted.*member, count);
   };
   ViewerTotals& totals = get_increase(*player.group);
   totals.played_count += count_member(&ViewerCounts::played_count, max_chunk_count);
@@ -218,10 +242,11 @@ void ViewerMeter::add_counts(TimePoint now, const edge::PlayerSample& sample, Pl
   (player.has_cdn ? totals.cdn_absence_ms : totals.absence_ms) +=
       count_member(&ViewerCounts::absence_ms, 1000 * to_seconds(duration));
 
-  const auto play_count = static_cast<std::uint32_t>(std::min<double>(
+  const std::uint32_t reported_count =
       update.report ? update.report->accepted.played_count + update.report->offered.played_count
-                    : player.reported.played_count,
-      max_chunk_count));
+                    : player.reported.played_count;
+  const auto play_count = static_cast<std::uint32_t>(
+      std::min<double>(reported_count, player.base.played_count + max_chunk_count));
   if (play_count <= player.delay_count) return;
   const std::uint32_t new_count = play_count - std::exchange(player.delay_count, play_count);
   if (update.report) {

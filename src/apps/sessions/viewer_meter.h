@@ -55,6 +55,8 @@ class ViewerMeter {
   // Returns what the groups have counted since the last call, and adds it to their totals.
   ViewerGroupTotals take_increases();
   [[nodiscard]] const std::map<ViewerGroup, GroupFigures>& get_groups() const { return groups_; }
+  // Those that are playing, starved or stalled.
+  [[nodiscard]] std::uint32_t count_track_viewers(TrackId track_id) const;
   // The earliest admission, at any edge, of the players that this one has served.
   [[nodiscard]] TimePoint get_first_admission_time() const { return first_admission_time_; }
 
@@ -67,18 +69,21 @@ class ViewerMeter {
     TimePoint counted_time;   // Its time until then is in the totals.
     TimePoint progress_time;  // When played_total last rose, or it was not admitted.
     Duration send_time{};     // Of its latest update.
+    ViewerCounts base;        // What its site had accepted before this entry.
     ViewerCounts reported;    // What it wants this edge to count.
-    ViewerCounts counted;     // The part of that which its time allows.
+    ViewerCounts counted;     // The part of that above `base` which its time allows.
     std::uint32_t played_total = 0;
     std::uint32_t delay_count = 0;  // The plays of `reported` whose delays are in the totals.
     std::uint32_t rate_kbps = 0;
     std::uint8_t fog_stripe_count = 0;
     std::uint8_t direct_stripe_count = 0;
+    TrackId track_id;
     ViewerState state = ViewerState::gone;
     ClientKind client{};
     bool has_stream_name = false;  // A player may wait before the catalog has named its stream.
     bool has_started = false;
     bool has_cdn = false;
+    bool has_open_offer = false;
   };
 
   [[nodiscard]] Player* find_or_add_player(TimePoint now, const edge::PlayerSample& sample);
@@ -86,7 +91,7 @@ class ViewerMeter {
   void add_admission(TimePoint now, const edge::PlayerSample& sample, Player& player);
   [[nodiscard]] static ViewerState find_state(TimePoint now, const edge::PlayerSample& sample,
                                               const Player& player);
-  static void set_state(Player& player, ViewerState state);
+  void set_state(Player& player, ViewerState state);
   static void add_counts(TimePoint now, const edge::PlayerSample& sample, Player& player);
   static void add_time(TimePoint now, Player& player);
 
@@ -94,6 +99,7 @@ class ViewerMeter {
   std::set<std::string, std::less<>> isp_names_;
   std::map<ViewerGroup, GroupFigures> groups_;
   std::map<std::string, TimePoint, std::less<>> match_start_times_;  // By stream.
+  std::map<TrackId, std::uint32_t> track_viewer_counts_;
   TimePoint first_admission_time_ = infinite_future;
   // By viewer id and player id.
   boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Player> players_;

@@ -5,6 +5,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "apps/sessions/viewer_log.h"
+
 namespace fogrelay::sessions {
 namespace {
 
@@ -214,6 +216,15 @@ TEST_F(SessionStoreTest, MergeOmitsTheCountsBeforeTheRange) {
   merge_counts(records, first_minute);
   EXPECT_EQ(records.at(0)["played"], 7);
   EXPECT_EQ(records.at(0)["skipped"]["deadline"], 0);
+}
+
+TEST(ViewerLogTest, ReadsTheTotalsOfRelease040) {
+  ViewerLog log{FIXTURE_DIRECTORY "/release-0.4.0/edge-viewers", 24h};
+  const ViewerTotals totals =
+      log.read_summary({"main", 1'799'593'200, 1'799'593'300}).clients["native"];
+  EXPECT_EQ(totals.played_count, 343);
+  EXPECT_EQ(totals.playing_ms, 21'685);
+  EXPECT_EQ(totals.delays.get_quantile_ms(0.99), 144);
 }
 
 TEST_F(SessionStoreTest, ReadsAndExpiresTheRecordsOfRelease030) {

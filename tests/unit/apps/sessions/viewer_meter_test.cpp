@@ -136,6 +136,33 @@ TEST_F(ViewerMeterTest, AWithdrawnOfferLeavesTheTotalsButLowersNoCounter) {
   EXPECT_EQ(get_figures(12s).max_played_count, 40);
 }
 
+TEST_F(ViewerMeterTest, AModifiedPlayerCannotWithdrawWhatThisProcessHasNotCounted) {
+  update.report = {.accepted = {.skipped_count = 5000}, .playing_age_s = 3600};
+  add_sample(10s);
+  update.report->accepted = {};
+  add_sample(11s);
+  EXPECT_EQ(get_figures(11s).totals.skipped_count, 0);
+}
+
+TEST_F(ViewerMeterTest, AnOfferWhoseAnswerWasLostCountsOnceAfterALongOutage) {
+  update.report = {.offered = {.played_count = 40}, .playing_age_s = 60};
+  add_sample(10s);
+  EXPECT_EQ(get_figures(130s).totals.played_count, 40);
+  add_sample(131s);
+  EXPECT_EQ(get_figures(131s).totals.played_count, 40);
+}
+
+TEST_F(ViewerMeterTest, CountsAViewerOnItsPresentTrackUntilItFallsSilent) {
+  status.track_id = {7};
+  add_sample(10s);
+  status.track_id = {8};
+  add_sample(11s);
+  EXPECT_EQ(meter.count_track_viewers({7}), 0);
+  EXPECT_EQ(meter.count_track_viewers({8}), 1);
+  meter.advance_time(TimePoint{16s});
+  EXPECT_EQ(meter.count_track_viewers({8}), 0);
+}
+
 TEST_F(ViewerMeterTest, AnOfferFromBeforeAPauseCountsOnceItIsAccepted) {
   is_stale = true;
   update.report = {.offered = {.played_count = 40}, .playing_age_s = 60};

@@ -1,4 +1,5 @@
 // The edges count each chunk that a player has played or skipped once.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -163,6 +164,23 @@ TEST_F(SessionCountTest, RestartedEdgeDoesNotCountChunksWhoseRepliesWereLost) {
   block_path(*edges[1 - home_index], player);
   cluster.run_for(8s);
   expect_exact_records();
+}
+
+// journal/bugs/last-update-counts-in-doubt.md
+TEST_F(SessionCountTest, OpenBugAPathThatFailsWithinARoundTripDoublesNoChunk) {
+  cluster.observe_player = [this, observe = cluster.observe_player](
+                               std::uint32_t site_id, const edge::PlayerSample& sample) {
+    observe(site_id, sample);
+    if (site_id != home_index) return;
+    block_path(*edges[home_index], player);
+    block_path(player, *edges[home_index]);
+  };
+  cluster.run_for(15s);
+  cluster.remove_player(player);
+  cluster.run_for(1s);
+  ASSERT_NEAR(meters.get_totals().played_count, player.played_count, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(meters.get_totals().played_count, player.played_count),
+                          "played_count");
 }
 
 TEST_F(SessionCountTest, RandomOutagesOfEitherDirectionChangeNoCount) {
