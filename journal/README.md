@@ -104,6 +104,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 - [origin-election](origin-election.md): Electing the active origin by compare-and-swap instead of an etcd lease.
 - [origin-replication](origin-replication.md): Replicating the log without writing a consensus protocol.
+- [origin-with-many-tracks](origin-with-many-tracks.md): Recovering from a partition with 160 tracks, by steps that do not grow with the tracks or the history.
 - [origin-tracks](origin-tracks.md): Logs, failover and inputs for several tracks.
 - [disk-stalls](disk-stalls.md): How long an origin waits for its disk.
 - [origin-backlog](origin-backlog.md): The first pacing of input that had been held back. *Replaced* by [stream-contract](stream-contract.md).

@@ -26,7 +26,8 @@ The gains of 5 to 8 were not measured one by one.
 |---|---|
 | Filling gaps on another thread | The role has no threads, so that the simulator can run it |
 | Running the replication at most every 10 ms | `has_caught_up` could be stale when a peer first answers, and a recovering origin would vote too early |
+| Dividing the 200 Mbit/s by the declared rates | Built first. A tester's only track with late input then needed 14 s for 20 s of it. The tracks now share one token bucket |
 | Pausing late storage while commits are slow | With a slow disk it would never store anything |
 
-**Costs.** With over 25 Mbit/s in all, late input takes longer to store: a minute of it takes 44 s at 145 Mbit/s, where it was meant to take 8 s. With over 48 tracks,
+**Costs.** If over 25 Mbit/s of tracks have late input, it takes longer to store: a minute of it takes 44 s at 145 Mbit/s, where it was meant to take 8 s. With over 48 tracks,
 a lost announcement or a match control waits up to 350 ms for its track's poll. The search is exact only if the bytes are unique within 1 s of media time, and no longer in the whole history.

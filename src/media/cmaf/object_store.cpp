@@ -90,7 +90,7 @@ void ObjectStore::handle_timeout(TimePoint now) {
   std::erase_if(aliases_,
                 [&](const auto& entry) { return now - entry.second.time > limits_.retention; });
   std::erase_if(parameter_times_,
-                [&](const auto& entry) { return now - entry.second > document_retention; });
+                [&](const auto& entry) { return now - entry.second > 2 * limits_.retention; });
 }
 
 bool ObjectStore::is_run_confirmed(const StoredObject& object) const {
@@ -242,7 +242,8 @@ void ObjectStore::discard_previous_run() {
 
 void ObjectStore::record_parameters(TimePoint now, std::string_view name) {
   for (const QueryParameter& parameter : split_query(name))
-    parameter_times_[std::string{parameter.name}] = now;
+    parameter_times_[{derive_object_id(name.substr(0, name.find('?'))),
+                      std::string{parameter.name}}] = now;
 }
 
 void ObjectStore::set_source(std::string text) {

@@ -95,9 +95,9 @@ class ObjectStore {
   // False if the packager may have restarted unnoticed since the bytes of `object` arrived.
   [[nodiscard]] bool is_run_confirmed(const StoredObject& object) const;
   [[nodiscard]] bool is_silent() const { return is_silent_; }
-  // True if the source's own URLs have a query parameter `name`, which so selects an object.
-  [[nodiscard]] bool is_source_parameter(const std::string& name) const {
-    return parameter_times_.contains(name);
+  // True if the source's own URLs with `path` have a query parameter `name`, which so selects one.
+  [[nodiscard]] bool is_source_parameter(std::string_view path, const std::string& name) const {
+    return parameter_times_.contains({derive_object_id(path), name});
   }
   [[nodiscard]] const SourceDescription& get_source() const { return source_; }  // Empty at first.
   [[nodiscard]] const std::map<ObjectId, StoredObject>& get_objects() const { return objects_; }
@@ -145,8 +145,9 @@ class ObjectStore {
   // continues.
   std::uint64_t outage_gap_count_ = 0;
   bool is_silent_ = false;
-  std::map<std::string, TimePoint> parameter_times_;  // When a name last had each.
-  std::deque<BlockEntry> block_queue_;                // Oldest first.
+  // When a name last had each path and parameter.
+  std::map<std::pair<ObjectId, std::string>, TimePoint> parameter_times_;
+  std::deque<BlockEntry> block_queue_;  // Oldest first.
   std::size_t stored_size_ = 0;
   Bytes partial_document_;  // The records of one document are consecutive.
   TrackId track_id_;

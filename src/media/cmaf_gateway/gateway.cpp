@@ -88,7 +88,7 @@ ResponseState Gateway::answer_from_store(OpenRequest& open) {
   const ObjectRequest& request = open.request;
   // A viewer's own parameter may personalise a manifest. On a segment it is a token for the CDN.
   const std::string source_name = filter_query(request.name, [&](const std::string& parameter) {
-    return request.is_manifest() || store_.is_source_parameter(parameter);
+    return request.is_manifest() || store_.is_source_parameter(request.path, parameter);
   });
   for (const std::string& name : {request.name, source_name}) {
     if (const cmaf::StoredDocument* document = store_.find_document(name))

@@ -7,8 +7,6 @@ namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration skipped_segment_duration = 2s;
-// A packager may compute availabilityStartTime anew for each MPD.
-constexpr Duration start_time_tolerance = 100ms;
 constexpr Duration max_clock_step = 10ms;  // For each MPD, because a cache may have held it.
 
 // Where the timeline of the highest video ends, since availabilityStartTime.

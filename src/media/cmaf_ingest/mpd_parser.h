@@ -9,6 +9,9 @@
 
 namespace fogrelay::cmaf_ingest {
 
+// A packager may compute availabilityStartTime anew for each MPD.
+inline constexpr Duration start_time_tolerance = 100ms;
+
 // Times are in units of the representation's timescale.
 struct DashSegment {
   std::uint64_t number = 0;

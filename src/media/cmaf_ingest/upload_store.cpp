@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "media/cmaf/decimal.h"
 #include "media/cmaf/document.h"
 #include "media/cmaf_ingest/hls_parser.h"
 #include "media/cmaf_ingest/mpd_parser.h"
@@ -252,10 +253,14 @@ void UploadStore::check_conflict(UploadedObject& object, std::string_view bytes)
 void UploadStore::check_mpd_run(const UploadedObject& mpd) {
   if (mpd.path != manifest_path_) return;
   const Mpd parsed = parse_mpd(mpd.content);
-  const std::string run_id = std::to_string(parsed.availability_start_time / 1ms);
-  if (!parsed.is_dynamic || run_id == run_id_) return;
+  const std::optional<std::uint64_t> start_ms = cmaf::parse_decimal(run_id_);
+  if (!parsed.is_dynamic ||
+      (start_ms && std::chrono::abs(parsed.availability_start_time -
+                                    std::chrono::milliseconds{*start_ms}) <= start_time_tolerance))
+    return;
   ++revision_;
-  if (std::exchange(run_id_, run_id).empty()) return;
+  run_id_ = std::to_string(parsed.availability_start_time / 1ms);
+  if (!start_ms) return;
   // The run begins with its initialization segments, unless its packager sends the MPD first.
   if (initialization_serial_ < manifest_serial_) initialization_serial_ = mpd.serial;
   start_run(initialization_serial_);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "base/token_bucket.h"
 #include "roles/origin/index_log.h"
 #include "roles/origin/origin.h"
 #include "roles/origin/track_log.h"
@@ -27,6 +28,8 @@ class ChunkLog {
   void add_checkpoint(TrackId track_id, ChainKind kind, const IndexCheckpoint& checkpoint) {
     index_log_.add_checkpoint(track_id, kind, checkpoint);
   }
+  // In bytes. All tracks have late input after a failover, which must leave time for live chunks.
+  [[nodiscard]] TokenBucket& get_late_rate_limit() { return late_rate_limit_; }
   // Polls the storage and starts the next write. Returns the tracks with newly durable entries.
   std::set<TrackId> process_writes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -72,6 +75,8 @@ class ChunkLog {
   std::bitset<UINT16_MAX + 1> is_configured_;  // By track id.
   std::map<TrackId, TrackLog> tracks_;
   IndexLog index_log_;
+  TokenBucket late_rate_limit_{max_input_rate.get_bytes_per_second(),
+                               max_input_rate.get_bytes_per_second() / 10};
   std::vector<ChunkId> writing_chunk_ids_;
   std::map<SegmentId, SegmentContents> segments_;
   // A read error may be transient, so these stay until a later segment expires.

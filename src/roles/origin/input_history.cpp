@@ -10,21 +10,17 @@ namespace {
 
 // A connection can start inside a frame, and has no media time until the next one.
 constexpr Duration first_frame_timeout = 500ms;
-constexpr double max_late_storage_ratio = 8;
-constexpr Duration late_storage_margin = 2625ms;
 
 }  // namespace
 
-// All tracks have late input after a failover, and storing it must leave time for live chunks.
-double get_late_storage_ratio(const OriginConfig& config) {
+Duration get_late_storage_timeout(const OriginConfig& config) {
   double total_rate = 0;
   for (const TrackConfig& track : config.tracks)
     total_rate += track.contract.mean_rate.get_bytes_per_second();
-  return std::min(max_late_storage_ratio, max_input_rate.get_bytes_per_second() / total_rate);
-}
-
-Duration get_late_storage_timeout(const OriginConfig& config) {
-  return scale_duration(log_retention, 1 / get_late_storage_ratio(config)) + late_storage_margin;
+  return scale_duration(
+             log_retention,
+             std::max(1 / late_storage_ratio, total_rate / max_input_rate.get_bytes_per_second())) +
+         late_storage_margin;
 }
 
 void InputHistory::add_input(TimePoint now, const InputData& input) {

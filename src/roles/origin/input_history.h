@@ -8,9 +8,10 @@ namespace fogrelay::origin {
 
 // A shorter gap between two published chunks holds no late input.
 inline constexpr Duration min_late_gap = 500ms;
-// A leader stores late input at this multiple of each track's mean rate.
-[[nodiscard]] double get_late_storage_ratio(const OriginConfig& config);
-// It so stores that of a gap within this time.
+// A leader stores late input at this multiple of a track's mean rate, and max_input_rate in all.
+inline constexpr double late_storage_ratio = 8;
+inline constexpr Duration late_storage_margin = 2625ms;
+// It so stores that of a gap within this time, even if all tracks have one.
 [[nodiscard]] Duration get_late_storage_timeout(const OriginConfig& config);
 
 struct UnpublishedInput {

@@ -8,9 +8,8 @@ namespace {
 
 constexpr Duration burst_duration = 100ms;
 
-TokenBucket create_rate_limit(const TrackConfig& track, double rate_ratio,
-                              std::size_t max_payload_size) {
-  const double rate = rate_ratio * track.contract.mean_rate.get_bytes_per_second();
+TokenBucket create_rate_limit(const TrackConfig& track, std::size_t max_payload_size) {
+  const double rate = late_storage_ratio * track.contract.mean_rate.get_bytes_per_second();
   return {rate, std::max(rate * to_seconds(burst_duration), static_cast<double>(max_payload_size))};
 }
 
@@ -32,8 +31,8 @@ LateInputStore::LateInputStore(const OriginConfig& config, ChunkLog& log, ChunkS
       next_sequence_{SequenceNumber::from_parts(epoch, 0)},
       max_payload_size_{get_max_unpacked_preamble_size(config.cluster->settings) /
                         config.payload_alignment * config.payload_alignment},
-      rate_ratio_{get_late_storage_ratio(config)},
-      rate_limit_{create_rate_limit(track, rate_ratio_, max_payload_size_)} {}
+      max_queue_duration_{get_late_storage_timeout(config) - late_storage_margin},
+      rate_limit_{create_rate_limit(track, max_payload_size_)} {}
 
 void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const InputSlice& input) {
   for (ByteView bytes = input.bytes; !bytes.empty();) {
@@ -57,8 +56,8 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
     Bytes buffer;
     min_anchor = open_stored_chunk(chunks.rbegin()->second, buffer).value_or(LateContent{}).anchor;
   }
-  const auto end =
-      std::ranges::upper_bound(chain, get_late_storage_timeout(config_), {}, &ChainLink::depth);
+  const auto end = std::ranges::upper_bound(chain, max_queue_duration_ + late_storage_margin, {},
+                                            &ChainLink::depth);
   for (auto index = end - chain.begin() - 1; index > 0; --index) {
     const auto link = chain.begin() + index;
     const ChainLink& successor = link[-1];
@@ -105,8 +104,11 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
     const Duration age = now - draft.creation_time;
     if (drafts_.size() == 1 && age < settings.max_chunk_duration) return;
     // The age bounds the queue of a stream that is far above its declared rate.
-    if (!rate_limit_.try_consume_tokens(now, static_cast<double>(draft.size)) &&
-        age < scale_duration(log_retention, 1 / rate_ratio_)) {
+    const auto size = static_cast<double>(draft.size);
+    TokenBucket& total_limit = log_.get_late_rate_limit();
+    if (total_limit.get_token_count(now) >= size && rate_limit_.try_consume_tokens(now, size)) {
+      total_limit.consume_tokens(now, size);
+    } else if (age < max_queue_duration_) {
       return;
     }
     TrackLog& log = log_.open_track(track_id_);

@@ -52,7 +52,7 @@ class LateInputStore {
   TrackFormat format_;
   SequenceNumber next_sequence_;
   std::size_t max_payload_size_;
-  double rate_ratio_;
+  Duration max_queue_duration_;
   TokenBucket rate_limit_;  // In bytes.
   std::deque<Draft> drafts_;
   std::map<SequenceNumber, std::uint64_t> next_offsets_;  // By anchor. Zero for any other.

@@ -56,6 +56,7 @@ class GatewayTest : public testing::Test, private CdnForwarder {
 TEST_F(GatewayTest, ViewersTokenIsIgnoredButTheSourcesParameterIsNot) {
   add_object("/5.m4s?part=2", "part");
   add_object("/5.m4s", "segment");
+  add_object("/5.vtt?token=source", "subtitles");
   EXPECT_EQ(request_object("/5.m4s?part=2&token=a"), "part");
   EXPECT_EQ(request_object("/5.m4s?token=a&part=2"), "part");
   EXPECT_EQ(request_object("/5.m4s?token=a"), "segment");

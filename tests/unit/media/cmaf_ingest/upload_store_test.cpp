@@ -130,6 +130,16 @@ TEST_F(UploadStoreTest, NewAvailabilityStartTimeRemovesOnlyThePreviousRun) {
   EXPECT_EQ(read_content("/init.mp4"), header_content);
 }
 
+TEST_F(UploadStoreTest, AvailabilityStartTimeThatVariesByAMillisecondRemovesNothing) {
+  add_upload(0s, "/init.mp4", header_content);
+  add_upload(2s, "/live.mpd", format_mpd(0));
+  add_upload(4s, "/2.m4s", "video");
+  std::string mpd = format_mpd(0);
+  add_upload(4s, "/live.mpd", mpd.insert(mpd.find("Z\""), ".001"));
+  EXPECT_EQ(read_content("/2.m4s"), "video");
+  EXPECT_EQ(read_content("/init.mp4"), header_content);
+}
+
 TEST_F(UploadStoreTest, MpdBeforeTheHeadersRemovesThePreviousRunAndStays) {
   add_upload(0s, "/init.mp4", header_content);
   add_upload(1s, "/live.mpd", format_mpd(0));

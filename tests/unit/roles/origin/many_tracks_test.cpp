@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "roles/origin/chunk_log.h"
+#include "roles/origin/late_chunk.h"
 #include "test_cluster.h"
 
 namespace fogrelay::origin {
@@ -43,6 +44,24 @@ TEST(ManyTracksTest, OriginsPublishAllTracksSoonAfterALongPartition) {
   for (const auto& [track_id, track] : cluster.tracks)
     EXPECT_LT(cluster.now - cluster.get_published_chunks(track_id).back()->input_time, 1s);
   cluster.expect_unbroken_chain();
+}
+
+TEST(ManyTracksTest, TracksWithoutLateInputDoNotSlowItsStorage) {
+  TestCluster cluster{{.origin_count = 3,
+                       .edge_count = 0,
+                       .input_rate = Bitrate::from_mbps(1),
+                       .other_tracks = {{{1}, {Bitrate::from_mbps(150)}, "other"}}}};
+  cluster.tracks.erase({1});
+  cluster.run_for(3s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, true);
+  cluster.run_for(20s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, false);
+  cluster.run_for(5s);
+  std::size_t stored_size = 0;
+  for (const auto& [sequence, chunk] :
+       cluster.read_log(0, get_late_track_id({}), true).sealed_chunks)
+    stored_size += chunk.size();
+  EXPECT_GT(stored_size, 19 * 125'000U);
 }
 
 class FullIndexTest : public testing::Test, private Storage {
