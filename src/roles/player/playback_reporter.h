@@ -2,7 +2,10 @@
 // the viewer. See journal/one-count.md.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/stream/player_output.h"
 #include "wire/messages.h"
@@ -84,9 +87,9 @@ class PlaybackReporter {
   // The rest is of the present session.
   PlaybackTotals totals_;
   PlaybackTotals recorded_totals_;
-  TimePoint start_time_ = infinite_future;                      // Of the first report.
-  TimePoint admission_time_ = infinite_future;                  // Of the latest admission.
-  boost::container::flat_map<std::uint32_t, EdgeState> edges_;  // By site id.
+  TimePoint start_time_ = infinite_future;      // Of the first report.
+  TimePoint admission_time_ = infinite_future;  // Of the latest admission.
+  std::map<std::uint32_t, EdgeState> edges_;    // By site id.
   std::optional<std::uint32_t> counting_site_id_;
   TimePoint counting_start_time_;
   TimePoint release_time_ = infinite_future;  // Since when that edge is told not to count it.
