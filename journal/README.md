@@ -174,6 +174,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [site-list](site-list.md): Adding and removing sites during a match.
 - [match-end](match-end.md): Ending a match for players and fog nodes.
 - [late-match-end](late-match-end.md): Players, edges or a leader that learn late, or never, where a match has ended.
+- [match-authority](match-authority.md): The committed span record alone starts and ends a match; why the time of the command cannot be kept.
 - [match-table](match-table.md): One table replaces three representations of a match; why 65 files still name one.
 - [stream-index](stream-index.md): One signed, replicated index of epochs, matches, periods and cues replaces the guesses of edges and packagers.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.

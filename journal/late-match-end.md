@@ -1,5 +1,7 @@
 # A late or unknown end of a match
 
+[match-authority](match-authority.md) has replaced this design, except for the index queries.
+
 ## Problem
 
 The largest family of wrong log entries in random schedules involved `end-match`. The seeds that we traced had nine causes, and reading the code showed a tenth. In each, a node

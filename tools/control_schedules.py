@@ -11,6 +11,8 @@ from mixed_schedules import Table, draw_number
 
 # After the last event. A player has 15 s to join the next match.
 RECOVERY_S = 20
+# Saved schedules and recorded results name lower seeds, which must keep their schedules.
+FIRST_ROLLOUT_SEED = 102_000_000
 BREAK_DURATIONS_S = [0, 0.2, 1, 3, 3, 8, 8, 20]
 
 
@@ -59,6 +61,22 @@ def generate_access_event(
     return common_keys | variant
 
 
+def generate_rollout_events(generator: random.Random, events: list[Table]) -> list[Table]:
+    """A rotation ends the access of an absent player whose token has expired, so it needs none."""
+    rollout: Table = {
+        "action": "set-rollout",
+        "fraction": generator.choice([0.3, 0.7, 1]),
+        "duration_s": generator.choice([0, 4, 12, 20]),
+    }
+    rotation: Table = {"action": "rotate", "duration_s": generator.choice([4, 8, 16])}
+    has_expiry = any(event["kind"] == "token_expiry" for event in events)
+    return [
+        {"at_s": draw_time_s(generator, events), "kind": "control", "spread_s": 0.1} | variant
+        for variant in ([rollout] if has_expiry else [rollout, rotation])
+        if generator.random() < 0.3
+    ]
+
+
 def drains_every_site(events: list[Table], site_count: int) -> bool:
     """`fogrelay drain` refuses to drain the last site."""
     fractions = [event["fraction"] for event in events if event.get("action") == "drain"]
@@ -75,6 +93,8 @@ def add_controls(scenario: Table, schedule_class: str) -> None:
         event = generate_access_event(generator, events, schedule_class)
         if not drains_every_site([*events, event], scenario["edges"]["site_count"]):
             events.append(event)
+    if scenario["seed"] >= FIRST_ROLLOUT_SEED:
+        events += generate_rollout_events(generator, events)
     for event in events[fault_count:]:
         end_s = math.ceil(event["at_s"] + event["spread_s"] + event["duration_s"])
         scenario["duration_s"] = max(scenario["duration_s"], end_s + RECOVERY_S)

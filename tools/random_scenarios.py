@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import boundary_schedules
 import mixed_schedules
 import schedule_extensions
 import transient_schedules
@@ -52,16 +53,17 @@ def get_class(seed: int, is_transient: bool) -> str:
 
 
 def get_seed_class(arguments: argparse.Namespace, seed: int) -> str:
-    if arguments.schedule_class in ("mixed", "transient"):
+    if arguments.schedule_class in ("mixed", "transient", "boundary"):
         return get_class(seed, arguments.schedule_class == "transient")
     return get_class(seed, seed % 5 == 4)
 
 
 def select_seeds(arguments: argparse.Namespace) -> list[int]:
+    selection = "severe" if arguments.schedule_class == "boundary" else arguments.schedule_class
     seeds = (
         seed
         for seed in itertools.count(arguments.first_seed)
-        if arguments.schedule_class in (None, "mixed", get_seed_class(arguments, seed))
+        if selection in (None, "mixed", get_seed_class(arguments, seed))
     )
     return list(itertools.islice(seeds, arguments.count))
 
@@ -79,7 +81,12 @@ def get_scenario_text(arguments: argparse.Namespace, source: int | Path) -> str:
         scenario = transient_schedules.generate_scenario(source, arguments.fault, first_kinds)
     else:
         scenario = mixed_schedules.generate_scenario(source)
-    schedule_extensions.add_features(scenario, features, schedule_class)
+    if arguments.schedule_class == "boundary":
+        features = [name for name in features if name in boundary_schedules.FEATURES]
+        schedule_extensions.add_features(scenario, features, "mild")
+        boundary_schedules.replace_events(scenario)
+    else:
+        schedule_extensions.add_features(scenario, features, schedule_class)
     return format_scenario(scenario)
 
 
@@ -199,8 +206,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--class",
         dest="schedule_class",
-        choices=[*CLASSES, "mixed"],
-        help="run only this class; mixed is mild and severe",
+        choices=[*CLASSES, "mixed", "boundary"],
+        help="run only this class; mixed is mild and severe, and boundary is severe with outages "
+        "around end-match",
     )
     parser.add_argument(
         "--fault",

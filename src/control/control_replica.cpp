@@ -120,6 +120,7 @@ void ControlReplica::handle_timeout(TimePoint now) {
         {[](SignedState own, const ControlVerifier&) { return SnapshotMerge{std::move(own)}; },
          [](TimePoint, const std::exception_ptr&) {}});
   }
+  follow_committed_matches();
   gossip_.run_tick(now);
   update_gate();
   start_due_write();
@@ -133,6 +134,18 @@ void ControlReplica::execute_request(TimePoint now, SignedControl request, TimeP
     return SnapshotMerge{merge_signed_request(std::move(own), request, verifier)};
   };
   enqueue_update({std::move(compute_state), std::move(handle_result), deadline});
+}
+
+// The index is ahead of the controls only if those were lost, or restored from a backup.
+void ControlReplica::follow_committed_matches() {
+  if (!updates_.empty()) return;
+  MatchTable matches = controls_->state.controls.matches;
+  if (!raise_serials(matches, config_.get_committed_matches())) return;
+  enqueue_update({[matches](SignedState own, const ControlVerifier&) {
+                    own.state.controls.matches = matches;
+                    return SnapshotMerge{std::move(own)};
+                  },
+                  [](TimePoint, const std::exception_ptr&) {}});
 }
 
 void ControlReplica::merge_snapshot(std::string snapshot) {

@@ -38,6 +38,8 @@ struct ReplicaConfig {
   // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
   // rejects the site list.
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
+  // Of an origin. Its controls take these serials, so that the next request follows them.
+  std::function<MatchTable()> get_committed_matches = [] { return MatchTable{}; };
   // Tasks call it.
   OperatorKeyFinder find_operator_key = [](const std::string&) { return std::nullopt; };
 };
@@ -103,6 +105,7 @@ class ControlReplica final : public NodeProxy {
 
   // An edge that is catching up opens channels with Peer::is_provisional.
   [[nodiscard]] bool accepts_viewer_connects(TimePoint now) const;
+  void follow_committed_matches();
   void merge_snapshot(std::string snapshot);
   void enqueue_update(Update update);
   void start_update();

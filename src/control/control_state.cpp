@@ -15,8 +15,6 @@ using Versions = std::map<std::string, std::uint64_t>;
 constexpr std::string_view site_list_key = "site_list";
 // Stored files and signed checkpoints have the versions of Controls::matches under this name.
 constexpr std::string_view matches_name = "ended_streams";
-// Releases before 0.3.0 stored no serials. Each of their matches reads as 0, and each break as 1.
-constexpr std::uint32_t max_migrated_serial = 1;
 
 // Calls visit(name, member, action that sets it, action that undoes it) for each shared control.
 void visit_controls(const auto& visit) {
@@ -57,19 +55,17 @@ std::string format_match_key(const std::string& stream_name) {
   return fmt::format("{}/{}", matches_name, stream_name);
 }
 
-// The higher serial wins. Migrated serials, which have no break start, need not have increased, so
-// their versions decide.
+// The higher serial wins. Migrated serials need not have increased, so their versions decide.
 void merge_matches(MatchTable& matches, const MatchTable& other, const auto& is_newer) {
-  for (const auto& [name, start] : other.list_break_starts()) matches.add_break_start(name, start);
   std::map<std::string, MatchId> streams = matches.list_matches();
   streams.merge(other.list_matches());
   for (const auto& [name, match] : streams) {
     const std::uint32_t other_serial = other.get_match(name).serial;
-    const std::uint32_t serial = std::max(matches.get_match(name).serial, other_serial);
-    if (serial > max_migrated_serial || matches.find_break_start(match.stream_id)) {
-      matches.set_serial(name, serial);
+    if (matches.has_assigned_serial(name) || other.has_assigned_serial(name)) {
+      matches.set_serial(name, std::max(matches.get_match(name).serial, other_serial));
     } else if (is_newer(format_match_key(name))) {
-      matches.set_serial(name, other_serial);
+      matches.set_serial(name, 0);
+      if (other_serial > 0) matches.end_migrated_match(name);
     }
   }
 }
@@ -160,6 +156,12 @@ ControlState merge_request(const ControlState& state, const ControlRequest& requ
   return result;
 }
 
+bool raise_serials(MatchTable& matches, const MatchTable& other) {
+  const MatchTable previous = matches;
+  merge_matches(matches, other, [](const std::string& /*key*/) { return false; });
+  return matches != previous;
+}
+
 bool raise_versions(ControlState& state, const ControlState& other) {
   bool has_changed = has_newer_site_list(other, state);
   if (has_changed) {
@@ -173,15 +175,7 @@ bool raise_versions(ControlState& state, const ControlState& other) {
   for (const auto& [key, version] : other.versions) {
     if (!is_tombstone_pruned(state, key, version)) raise_value(state.versions[key], version);
   }
-  for (const auto& [name, match] : other.controls.matches.list_matches()) {
-    if (match.serial >
-        std::max(state.controls.matches.get_match(name).serial, max_migrated_serial)) {
-      state.controls.matches.set_serial(name, match.serial);
-      has_changed = true;
-    }
-  }
-  for (const auto& [name, start] : other.controls.matches.list_break_starts())
-    has_changed |= state.controls.matches.add_break_start(name, start);
+  has_changed |= raise_serials(state.controls.matches, other.controls.matches);
   raise_value(state.tombstone_watermark, other.tombstone_watermark);
   return has_changed;
 }
@@ -194,11 +188,6 @@ ControlState get_request_state(const ControlRequest& request) {
     controls.matches.set_serial(validate_stream_name(request.stream_name), request.match_serial);
   }
   if (request.action == end_match) controls.matches.end_match(request.stream_name);
-  if (request.action == end_match && request.is_new_serial) {
-    controls.matches.add_break_start(
-        request.stream_name,
-        {controls.matches.get_match(request.stream_name).serial, request.time});
-  }
   if (request.action == start_match && request.is_new_serial) {
     controls.match_start_times[validate_stream_name(request.stream_name)] = request.time;
   }

@@ -32,7 +32,9 @@ void add_account_ids(ControlRequest& request, const KeyRing& keys);
 [[nodiscard]] ControlState get_request_state(const ControlRequest& request);
 // Throws like apply_request, and std::invalid_argument if a later control contradicts `request`.
 [[nodiscard]] ControlState merge_request(const ControlState& state, const ControlRequest& request);
-// Raises the versions, serials and break starts of `state` to those of `other`, without the other
+// Raises the serials of `matches` to the assigned ones of `other`. Returns true if one has changed.
+bool raise_serials(MatchTable& matches, const MatchTable& other);
+// Raises the versions and serials of `state` to those of `other`, without the other
 // values. Returns true if one has changed. Unlike merge_states, it takes no time in proportion to
 // `state`.
 bool raise_versions(ControlState& state, const ControlState& other);

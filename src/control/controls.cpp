@@ -217,9 +217,10 @@ bool is_action_for_role(ControlAction action, Role role) {
     case ControlAction::reset_expected_viewers:
     case ControlAction::set_rollout:
     case ControlAction::reset_rollout:
+      return role == Role::edge;
     case ControlAction::start_match:
     case ControlAction::end_match:
-      return role == Role::edge;
+      return role == Role::origin || role == Role::edge;
     case ControlAction::set_rate:
     case ControlAction::reset_rate:
     case ControlAction::switch_encoder:
@@ -244,8 +245,6 @@ bool is_action_for_role(ControlAction action, Role role) {
   }
   return false;
 }
-
-bool needs_origin_confirmation(ControlAction action) { return action == ControlAction::end_match; }
 
 bool is_valid_operator_name(std::string_view name) {
   return !name.empty() && name.size() <= max_operator_name_size &&
@@ -416,12 +415,11 @@ void to_json(json& json, const Controls& controls) {
   if (controls.is_fleet_idle) json["fleet_idle"] = true;
   if (!controls.preferred_encoders.empty()) json["encoders"] = controls.preferred_encoders;
   for (const auto& [name, match] : controls.matches.list_matches()) {
-    json["match_serials"][name] = match.serial;
-  }
-  for (const auto& [name, start] : controls.matches.list_break_starts()) {
-    json["break_starts"][name].push_back(
-        nlohmann::json{{"serial", start.serial},
-                       {"time_us", static_cast<std::uint64_t>(start.wall_time.count())}});
+    if (controls.matches.has_assigned_serial(name)) {
+      json["match_serials"][name] = match.serial;
+    } else {
+      json["ended_streams"].push_back(name);
+    }
   }
   for (const auto& [name, time] : controls.match_start_times) {
     json["match_start_times_us"][name] = static_cast<std::uint64_t>(time.count());
@@ -451,18 +449,9 @@ void from_json(const json& json, Controls& controls) {
     controls.matches.set_serial(validate_stream_name(name),
                                 static_cast<std::uint32_t>(read_unsigned(serial)));
   }
-  const nlohmann::json break_starts = json.value("break_starts", nlohmann::json::object());
-  for (const auto& [name, starts] : break_starts.items()) {
-    for (const nlohmann::json& start : starts) {
-      controls.matches.add_break_start(
-          validate_stream_name(name),
-          {static_cast<std::uint32_t>(read_unsigned(start.at("serial"))),
-           read_time(start.at("time_us"))});
-    }
-  }
   // Earlier files and checkpoints have this list. Before 0.3.0 they have no serials.
   for (const auto& name : json.value("ended_streams", std::set<std::string>{})) {
-    controls.matches.end_match(validate_stream_name(name));
+    controls.matches.end_migrated_match(validate_stream_name(name));
   }
   controls.is_fleet_idle = json.value("fleet_idle", false);
   for (const auto& [name, encoder] : json.value("encoders", std::map<std::string, std::string>{})) {

@@ -100,9 +100,6 @@ struct ControlRequest {
 std::string validate_stream_name(const std::string& name);
 [[nodiscard]] std::string_view get_action_name(ControlAction action);
 [[nodiscard]] bool is_action_for_role(ControlAction action, Role role);
-// True if the action changes the content key. The origins then get it from the operator too, since
-// no edge may be able to pass it on.
-[[nodiscard]] bool needs_origin_confirmation(ControlAction action);
 
 [[nodiscard]] bool is_valid_operator_name(std::string_view name);
 // Returns `name`, or throws std::invalid_argument.

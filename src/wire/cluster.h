@@ -90,8 +90,11 @@ struct ServerConfig : NodeConfig {
   // Shared by origins, edges and schedulers. Between two calls of the role, the driver may assign a
   // successor to the ring.
   std::shared_ptr<const KeyRing> keys = make_key_ring({});
-  // Between two calls of the role, the driver may assign the table of its controls.
+  // The operators' requests. Between two calls of the role, the driver may assign the table of its
+  // controls.
   std::shared_ptr<MatchTable> matches = std::make_shared<MatchTable>();
+  // A role that has the stream index sets it to StreamIndex::get_match.
+  std::function<MatchId(std::uint64_t stream_id)> get_committed_match;
   // True while the server may lack controls. The driver sets it in the same way.
   std::shared_ptr<bool> is_catching_up = std::make_shared<bool>(false);
   // The driver's present difference between the wall clock and the node's clock. It changes when
@@ -112,7 +115,7 @@ struct ServerConfig : NodeConfig {
     return time.time_since_epoch() + get_wall_clock_offset();
   }
   [[nodiscard]] MatchId get_current_match(std::uint64_t stream_id) const {
-    return matches->get_match(stream_id);
+    return get_committed_match ? get_committed_match(stream_id) : matches->get_match(stream_id);
   }
 };
 

@@ -22,9 +22,11 @@ inline constexpr std::size_t max_index_request_count = 4;  // In one message.
 struct IndexRequest {
   TrackId track_id;
   ChainKind kind{};
-  RecordId newest_id;       // The sender needs all later records.
-  RecordId missing_id;      // If set, it also needs this record and its predecessors.
-  SequenceNumber position;  // It needs no record before the one that applies to this chunk.
+  RecordId newest_id;             // The sender needs all later records.
+  RecordId missing_id;            // If set, it also needs this record and its predecessors.
+  SequenceNumber position;        // It needs no record before the one that applies to this chunk.
+  std::uint64_t query_nonce = 0;  // These two are only in an index query; see index_query.h.
+  Duration expiry_age{};
 };
 
 // States that `record_id` is committed, and that no later record applies to a chunk up to
@@ -39,6 +41,7 @@ struct IndexUpdate {
   ChainKind kind{};
   IndexCheckpoint checkpoint;
   std::vector<Bytes> signed_records;
+  std::uint64_t query_nonce = 0;  // Of the request.
 };
 
 }  // namespace fogrelay::inline wire

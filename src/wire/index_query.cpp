@@ -23,15 +23,26 @@ Bytes encode_index_query(const IndexRequest& request) {
   return query;
 }
 
-Bytes answer_index_query(const StreamIndex& index, ByteView query) {
+Bytes answer_index_query(const StreamIndex& index, ByteView query,
+                         const ExpiredSequenceFinder& find_expired_sequence) {
   if (!has_packet_type(query, PacketType::index_query) || query.size() < index_query_size)
     return {};
   const auto message = decode_message<QueryMessage>(query.subspan(query_header_size, query[1]));
   const IndexRequest* request = message ? std::get_if<IndexRequest>(&*message) : nullptr;
   if (request == nullptr || request->kind != ChainKind::span) return {};
-  IndexUpdate update = index.make_update(*request, index_query_size - reply_header_size);
-  if (update.signed_records.empty()) return {};
-  update.checkpoint = {};
+  constexpr std::size_t max_nonce_size = 11;
+  IndexUpdate update =
+      index.make_update(*request, index_query_size - reply_header_size - max_nonce_size);
+  if (request->query_nonce != 0 && find_expired_sequence) {
+    update.query_nonce = request->query_nonce;
+    update.checkpoint.sequence = std::min(
+        update.checkpoint.sequence,
+        find_expired_sequence(request->track_id,
+                              std::clamp<Duration>(request->expiry_age, 0us, 2 * max_expiry_age)));
+  } else {
+    if (update.signed_records.empty()) return {};
+    update.checkpoint = {};
+  }
   Bytes reply{static_cast<std::uint8_t>(PacketType::index_reply)};
   append_bytes(reply, encode_message<ReplyMessage>(update));
   return reply;
@@ -42,7 +53,7 @@ std::optional<IndexUpdate> parse_index_reply(ByteView datagram) {
   auto message = decode_message<ReplyMessage>(datagram.subspan(reply_header_size));
   IndexUpdate* update = message ? std::get_if<IndexUpdate>(&*message) : nullptr;
   if (update == nullptr) return std::nullopt;
-  update->checkpoint = {};
+  if (update->query_nonce == 0) update->checkpoint = {};
   return std::move(*update);
 }
 

@@ -43,8 +43,8 @@ struct IndexRecord {
   std::uint32_t cue_offset = 0;
   std::uint32_t cue_frame_time = 0;
 
-  // Of the span that ends a match, if the leader received `end-match` late: the last chunk before
-  // the operator's command. The later ones up to `predecessor` belong to no match.
+  // Only release 0.4.0 wrote it, into the span that ends a match: the last chunk before a late
+  // `end-match`. The later ones up to `predecessor` belong to no match.
   SequenceNumber match_end_sequence;
 
   // Of the span that ends a match. Not set if no server knew that match's last chunk.

@@ -24,39 +24,19 @@ std::set<std::string> MatchTable::list_ended_streams() const {
 
 std::map<std::string, MatchId> MatchTable::list_matches() const {
   std::map<std::string, MatchId> matches;
-  for (const auto& [stream_id, entry] : entries_) {
-    if (entry.serial > 0) matches[entry.stream_name] = {stream_id, entry.serial};
-  }
+  for (const auto& [stream_id, entry] : entries_)
+    matches[entry.stream_name] = {stream_id, entry.serial};
   return matches;
 }
 
-std::optional<BreakStart> MatchTable::find_break_start(std::uint64_t stream_id) const {
-  const Entry* entry = find_value(entries_, stream_id);
-  if (entry == nullptr || entry->break_times.empty()) return std::nullopt;
-  return BreakStart{entry->break_times.rbegin()->first, entry->break_times.rbegin()->second};
-}
-
-std::optional<BreakStart> MatchTable::find_break_start_after(const MatchId& match) const {
-  const Entry* entry = find_value(entries_, match.stream_id);
-  if (entry == nullptr) return std::nullopt;
-  const auto start = entry->break_times.upper_bound(match.serial);
-  if (start == entry->break_times.end()) return std::nullopt;
-  return BreakStart{start->first, start->second};
-}
-
-std::multimap<std::string, BreakStart> MatchTable::list_break_starts() const {
-  std::multimap<std::string, BreakStart> starts;
-  for (const auto& [stream_id, entry] : entries_) {
-    for (const auto& [serial, time] : entry.break_times)
-      starts.emplace(entry.stream_name, BreakStart{serial, time});
-  }
-  return starts;
+bool MatchTable::has_assigned_serial(std::string_view stream_name) const {
+  const Entry* entry = find_value(entries_, derive_stream_id(stream_name));
+  return entry != nullptr && !entry->is_migrated;
 }
 
 void MatchTable::set_serial(const std::string& stream_name, std::uint32_t serial) {
-  const auto entry = entries_.try_emplace(derive_stream_id(stream_name), Entry{stream_name}).first;
-  entry->second.serial = serial;
-  if (serial == 0 && entry->second.break_times.empty()) entries_.erase(entry);
+  entries_[derive_stream_id(stream_name)] = {stream_name, serial};
+  if (serial == 0) entries_.erase(derive_stream_id(stream_name));
 }
 
 void MatchTable::end_match(const std::string& stream_name) {
@@ -68,16 +48,9 @@ void MatchTable::start_match(const std::string& stream_name) {
   if (is_break(match)) set_serial(stream_name, match.get_next_match().serial);
 }
 
-bool MatchTable::add_break_start(const std::string& stream_name, const BreakStart& start) {
-  constexpr std::size_t max_break_count = 4;  // A leader may miss that many in one outage.
-  std::map<std::uint32_t, Duration>& times =
-      entries_.try_emplace(derive_stream_id(stream_name), Entry{stream_name})
-          .first->second.break_times;
-  const auto [entry, is_new] = times.try_emplace(start.serial, start.wall_time);
-  if (!is_new && entry->second <= start.wall_time) return false;
-  entry->second = start.wall_time;
-  if (times.size() > max_break_count) times.erase(times.begin());
-  return times.contains(start.serial);
+void MatchTable::end_migrated_match(const std::string& stream_name) {
+  if (get_match(stream_name).serial > 1) return end_match(stream_name);
+  entries_[derive_stream_id(stream_name)] = {stream_name, 1, /*is_migrated=*/true};
 }
 
 }  // namespace fogrelay::inline wire

@@ -31,13 +31,6 @@ struct MatchId {
 // True for the time between `end-match` and `start-match`.
 [[nodiscard]] inline bool is_break(const MatchId& match) { return match == match.get_break(); }
 
-// When an operator first ran the `end-match` that started the break `serial`.
-struct BreakStart {
-  std::uint32_t serial = 0;
-  Duration wall_time{};  // Since the Unix epoch.
-  bool operator==(const BreakStart&) const = default;
-};
-
 // The current match or break of each stream. A stream without an entry has the serial 0.
 class MatchTable {
  public:
@@ -49,19 +42,16 @@ class MatchTable {
   [[nodiscard]] std::set<std::string> list_ended_streams() const;
   // By stream name. It omits the serial 0.
   [[nodiscard]] std::map<std::string, MatchId> list_matches() const;
-  // The start of the stream's latest break for which it is known. `start-match` keeps it.
-  [[nodiscard]] std::optional<BreakStart> find_break_start(std::uint64_t stream_id) const;
-  // The start of the first break after `match` for which it is known.
-  [[nodiscard]] std::optional<BreakStart> find_break_start_after(const MatchId& match) const;
-  // By stream name, and then by serial.
-  [[nodiscard]] std::multimap<std::string, BreakStart> list_break_starts() const;
+  // False for the serial 0, and for the serial 1 of end_migrated_match.
+  [[nodiscard]] bool has_assigned_serial(std::string_view stream_name) const;
 
   void set_serial(const std::string& stream_name, std::uint32_t serial);
   // Both are idempotent.
   void end_match(const std::string& stream_name);
   void start_match(const std::string& stream_name);
-  // Keeps the earliest time of each of the last few breaks. Returns true if `start` is taken.
-  bool add_break_start(const std::string& stream_name, const BreakStart& start);
+  // Like end_match, for controls from before 0.4.0. Those before 0.3.0 have no serials, so each of
+  // their matches reads as 0, and each break as 1.
+  void end_migrated_match(const std::string& stream_name);
 
   bool operator==(const MatchTable&) const = default;
 
@@ -69,7 +59,7 @@ class MatchTable {
   struct Entry {
     std::string stream_name;
     std::uint32_t serial = 0;
-    std::map<std::uint32_t, Duration> break_times;  // By serial.
+    bool is_migrated = false;
     bool operator==(const Entry&) const = default;
   };
 

@@ -167,6 +167,7 @@ struct PlayerUpdate {
   SequenceNumber step_down_sequence;
   std::uint64_t lost_node_id = 0;  // With lost_stripe_count: the node of the latest such stripe.
   std::optional<PlaybackReport> report;
+  bool has_log_position = false;  // Before an admission: the player logs the chunks that pass.
 };
 
 // Why an edge does not queue a join.
@@ -217,7 +218,7 @@ struct EdgeStatus {
   std::optional<Duration> takeover_age;
   std::vector<IndexUpdate> index_updates;  // They answer PlayerUpdate::index_requests.
   std::optional<MatchId> match;            // The current one. Set with `lease`, and with `ended`.
-  bool is_outside_rollout = false;         // The admitted player should leave, and use the CDN.
+  bool is_outside_rollout = false;         // The player should end its session, and use the CDN.
   // The edge could not replace a large loss of fog nodes, so the player should stay able to
   // switch down at its latest keyframe.
   bool should_hold_keyframes = false;

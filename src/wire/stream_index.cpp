@@ -46,11 +46,24 @@ bool StreamIndex::apply_update(const IndexUpdate& update, std::span<const Key256
     std::optional<SignedRecord> record = parse_record(signed_bytes);
     if (record && record->track_id == update.track_id && record->kind == update.kind &&
         !chain.get_records().contains(record->id) && verify_record(*record, origin_keys)) {
-      has_changed |= chain.add_record(std::move(*record));
+      has_changed |= add_record(std::move(*record));
     }
   }
   chain.add_checkpoint(update.checkpoint);
   return has_changed;
+}
+
+bool StreamIndex::add_record(SignedRecord record) {
+  if (record.kind == ChainKind::span) {
+    std::uint32_t& serial = serials_[record.match.stream_id];
+    serial = std::max(serial, record.match.serial);
+  }
+  return chains_[{record.track_id, record.kind}].add_record(std::move(record));
+}
+
+MatchId StreamIndex::get_match(std::uint64_t stream_id) const {
+  const auto entry = serials_.find(stream_id);
+  return {stream_id, entry != serials_.end() ? entry->second : 0};
 }
 
 void StreamIndex::add_chunk(TrackId track_id, SequenceNumber sequence, std::uint32_t key_id) {

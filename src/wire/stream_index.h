@@ -44,9 +44,7 @@ class StreamIndex {
   // Returns true if a record was new.
   bool apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys);
   // `record` must be authentic and committed. Returns true if it was new.
-  bool add_record(SignedRecord record) {
-    return chains_[{record.track_id, record.kind}].add_record(std::move(record));
-  }
+  bool add_record(SignedRecord record);
   void add_checkpoint(TrackId track_id, ChainKind kind, const IndexCheckpoint& checkpoint) {
     chains_[{track_id, kind}].add_checkpoint(checkpoint);
   }
@@ -60,6 +58,8 @@ class StreamIndex {
   // Adds at most `max_size` bytes to a message, but always has the checkpoint.
   [[nodiscard]] IndexUpdate make_update(const IndexRequest& request, std::size_t max_size) const;
 
+  // The stream's current match or break: the highest serial in the spans of any track.
+  [[nodiscard]] MatchId get_match(std::uint64_t stream_id) const;
   // The chunks of `match` in [first, end). It stops at the end of `match`. `first` may be the
   // successor of a span's last chunk, and need not exist.
   [[nodiscard]] RangeResolution resolve_range(TrackId track_id, const MatchId& match,
@@ -82,6 +82,7 @@ class StreamIndex {
 
  private:
   ChainMap chains_;
+  std::map<std::uint64_t, std::uint32_t> serials_;  // By stream id.
 };
 
 }  // namespace fogrelay::inline wire

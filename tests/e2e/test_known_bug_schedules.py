@@ -2,6 +2,7 @@
 
 Each file of scenarios/known-bugs/ has the line `# Breaks: RULE`. An optional line
 `# Also breaks: RULE...` lists the other rules that it may break. Any other failure fails the test.
+So do more than the line `# At most: N violations, M skips` allows.
 Move a file that breaks no rule any more to scenarios/random/.
 """
 
@@ -37,6 +38,10 @@ def check_schedule(path, binary=FOGRELAY):
     failures = set(re.findall(r"^  (\w+) fails 1: ", result.stdout, re.M))
     assert result.returncode == (1 if failures else 0), output
     assert failures <= {rule, *other_rules} - RUN_FAILURES, output
+    (limits,) = re.findall(r"^# At most: (\d+) violations, (\d+) skips$", path.read_text(), re.M)
+    violation_count = sum(map(int, re.findall(r"\): \w+ x(\d+) ", result.stdout)))
+    (skip_count,) = map(int, re.findall(r"chunks on time, (\d+) skipped", result.stdout))
+    assert violation_count <= int(limits[0]) and skip_count <= int(limits[1]), output
     if rule in failures:
         raise ExpectedViolationError(output)
 
@@ -48,14 +53,20 @@ def test_schedule_keeps_its_rule(path):
 
 
 @pytest.mark.parametrize(
-    ("rule", "expected_error"),
-    [("window_p99_over_3_s", ExpectedViolationError), ("skip_not_logged", AssertionError)],
+    ("rule", "limits", "expected_error"),
+    [
+        ("window_p99_over_3_s", "99 violations, 99999 skips", ExpectedViolationError),
+        ("skip_not_logged", "99 violations, 99999 skips", AssertionError),
+        ("window_p99_over_3_s", "1 violations, 99999 skips", AssertionError),
+        ("window_p99_over_3_s", "99 violations, 1 skips", AssertionError),
+    ],
 )
-def test_only_the_named_rule_is_an_expected_failure(tmp_path, rule, expected_error):
+def test_only_the_named_rule_is_an_expected_failure(tmp_path, rule, limits, expected_error):
     event = 'at_s = 3\nkind = "kill"\nrole = "edge"\nfraction = 1\n'
     text = write_scenario(tmp_path, event).read_text().replace('"small"', '"transient"')
     path = tmp_path / "transient.toml"
-    path.write_text(f"# Breaks: {rule}\n# Also breaks: run_p99_over_3_s\n" + text)
+    header = f"# Breaks: {rule}\n# Also breaks: run_p99_over_3_s\n# At most: {limits}\n"
+    path.write_text(header + text)
     with pytest.raises(expected_error, match="window_p99_over_3_s"):
         check_schedule(path)
 

@@ -1,5 +1,6 @@
-"""An edge remembers across a restart where a match has ended."""
+"""A match ends where a committed record says, and the commands report that record."""
 
+import os
 import signal
 
 import pytest
@@ -43,40 +44,68 @@ def test_origin_gets_end_match_while_no_other_server_reaches_it(internet, start_
         chain = "chain input { type filter hook input priority 0; meta l4proto udp drop; }"
         internet.run_script("nft -f -", input=f"table inet isolation {{\n{chain}\n}}\n")
         Operator(cluster).send_control("end-match")
-        wait_until(
-            lambda: origin.get_metrics()["origin_track_match_ended"] == 1, "end-match at the origin"
-        )
+        assert origin.get_metrics()["origin_track_match_ended"] == 1
 
 
-def test_origin_gets_no_end_match_that_no_edge_has_confirmed(start_cluster):
-    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
-    (origin,), (edge,) = cluster.get_members("origin"), cluster.get_members("edge")
-    cluster.kill_member(edge)
-    assert Operator(cluster).send_control("end-match", check=False).returncode == 1
-    assert origin.get_metrics()["origin_track_match_ended"] == 0
+def test_commands_succeed_while_one_edge_and_one_scheduler_are_silent(start_cluster):
+    cluster = start_cluster("--site-count", 2, "--fog-count", 0)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    pids = [cluster.get_members(role)[0].pid for role in ("edge", "scheduler")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for action, has_ended in (("end-match", 1), ("start-match", 0)):
+            result = operator.send_control(action)
+            assert f"{action}: committed" in result.stdout
+            # A request that had waited for its timeout would say so.
+            assert result.stderr.count("no answer yet") == 2
+            assert origin.get_metrics()["origin_track_match_ended"] == has_ended
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
-def test_end_match_fails_until_an_origin_confirms_it(start_cluster):
+@pytest.mark.parametrize("action", ["end-match", "start-match"])
+def test_request_is_pending_until_an_origin_commits_it(start_cluster, action):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0)
     operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    if action == "start-match":
+        operator.send_control("end-match")
     cluster.kill_member(origin)
-    result = operator.send_control("end-match", "--stream", "main", check=False)
+    result = operator.send_control(action, "--stream", "main", check=False)
     assert result.returncode == 1
-    assert "end-match: confirmed by" in result.stdout
-    failure, cause = result.stderr.splitlines()
-    assert "origin" in failure and "refused" in failure
-    assert "no active origin confirmed end-match" in cause
+    assert f"{action}: confirmed by 1 of 2" in result.stdout and "idle-fleet" not in result.stdout
+    assert f"{action} is pending" in result.stderr
 
     cluster.restart_member(origin)
     operator.wait_until_ready(origin)
-    assert operator.send_control("end-match", "--stream", "main").stderr == ""
-    wait_until(
-        lambda: origin.get_metrics()["origin_track_match_ended"] == 1, "end-match at the origin"
-    )
+    has_ended = action == "end-match"
+    wait_until(lambda: origin.get_metrics()["origin_track_match_ended"] == has_ended, "the record")
+    assert operator.send_control(action, "--stream", "main").stderr == ""
+
+
+def test_cluster_that_has_lost_its_controls_starts_the_next_match(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    operator.send_control("end-match")
+    servers = [m for role in ("origin", "edge", "scheduler") for m in cluster.get_members(role)]
+    for server in servers:
+        cluster.kill_member(server)
+    control_paths = list(cluster.directory.rglob("controls*.json"))
+    assert control_paths
+    for path in control_paths:
+        path.unlink()
+    for server in servers:
+        cluster.restart_member(server)
+    for server in servers:
+        operator.wait_until_ready(server)
+    assert origin.get_metrics()["origin_track_match_ended"] == 1
+    operator.send_control("start-match")
+    wait_for_playback([cluster.start_player()], 0.1)
 
 
 @pytest.mark.parametrize("lacks_leader", [True, False])
-def test_end_match_needs_the_active_origin_and_no_standby(start_cluster, lacks_leader):
+def test_end_match_needs_no_particular_origin(start_cluster, lacks_leader):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--origin-count", 3)
     operator, origins = Operator(cluster), cluster.get_members("origin")
     leader = wait_for_leader(origins)
@@ -85,5 +114,5 @@ def test_end_match_needs_the_active_origin_and_no_standby(start_cluster, lacks_l
     assert unreachable.admin in text
     operator.config_path.write_text(text.replace(unreachable.admin, find_free_address()))
     result = operator.send_control("end-match", check=False)
-    assert result.returncode == int(lacks_leader)
-    assert ("no active origin confirmed end-match" in result.stderr) == lacks_leader
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: leader.get_metrics()["origin_track_match_ended"] == 1, "the leader's record")

@@ -45,6 +45,8 @@ def test_scenario_meets_its_floors(tmp_path, name):
         has_open_bug |= open_bug_rule in promises
         broken_promises = {promise for rule, promise in promises.items() if rule != open_bug_rule}
         assert broken_promises <= set(floors.get("allowed_violations", [])), f"seed {seed}"
+        assert report["players"]["carried"] >= floors.get("seed_carried", 0), f"seed {seed}"
+        assert report["on_time_fraction"] >= floors.get("seed_on_time_fraction", 0), f"seed {seed}"
     assert mean(report["players"]["carried"] for report in reports.values()) >= floors["carried"]
     for key in ("on_time_fraction", "skip_free_fraction"):
         value = mean(report[key] for report in reports.values())

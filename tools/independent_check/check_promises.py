@@ -17,6 +17,7 @@ from pathlib import Path
 from cluster_driver import Conditions
 from fault_schedule import BrowserSchedule, FaultSchedule, LadderSchedule, SingleTrackSchedule
 from live_run import record_live_run
+from match_rules import list_breaches, read_match_record
 from rule_report import Result, check_rules, summarize_record
 from simulator_trace import TraceReader, compare_figures
 
@@ -26,7 +27,8 @@ SCHEDULES: dict[str, type[FaultSchedule]] = {
     "ladder": LadderSchedule,
     "browsers": BrowserSchedule,
 }
-PARTS = [*SCHEDULES, "simulator"]
+PARTS = [*SCHEDULES, "simulator", "matches"]
+MATCH_SCENARIO = REPOSITORY / "scenarios" / "match-breaks.toml"
 # A run with a ladder that lacks one of these has not exercised the rules.
 REQUIRED_SWITCH_REASONS = {"raised", "rendition_stopped", "restored", "shortage", "slow_downlink"}
 
@@ -46,15 +48,28 @@ def check_live_run(binary: Path, directory: Path, options: argparse.Namespace) -
     return [title, *summary, *lines], has_passed and is_valid
 
 
-def check_simulation(binary: Path, directory: Path, options: argparse.Namespace) -> Result:
+def run_simulation(binary: Path, directory: Path, *arguments: str | Path) -> tuple[Path, Path]:
+    """Returns the paths of the report and of the trace."""
     report_path, trace_directory = directory / "report.json", directory / "trace"
+    outputs: list[str | Path] = ["--report", report_path, "--trace", trace_directory]
     with (directory / "bench.log").open("w") as log:
-        subprocess.run(
-            [binary, "bench", options.scenario, "--mode=sim", f"--seed={options.seed}"]
-            + [f"--scale={options.scale}", "--report", report_path, "--trace", trace_directory],
-            stdout=log,
-            stderr=log,
-        )
+        command = [binary, "bench", *arguments, "--mode=sim", *outputs]
+        subprocess.run(command, stdout=log, stderr=log)
+    return report_path, trace_directory
+
+
+def check_matches(binary: Path, directory: Path, options: argparse.Namespace) -> Result:
+    _, trace_directory = run_simulation(binary, directory, MATCH_SCENARIO, f"--seed={options.seed}")
+    record = read_match_record(trace_directory)
+    breaches, end_count = list_breaches(record), sum(len(log.end_times) for log in record.logs)
+    title = f"Match boundaries, seed {options.seed}: {end_count} ends, {len(breaches)} breaches"
+    return [title, *breaches[:5]], end_count > 0 and not breaches
+
+
+def check_simulation(binary: Path, directory: Path, options: argparse.Namespace) -> Result:
+    report_path, trace_directory = run_simulation(
+        binary, directory, options.scenario, f"--seed={options.seed}", f"--scale={options.scale}"
+    )
     record, report = TraceReader(trace_directory).record, json.loads(report_path.read_text())
     (lines, has_passed), broken_promises = check_rules(record, plants_faults=False)
     for figure, value, reported_value, is_close in compare_figures(record, report):
@@ -85,7 +100,8 @@ def check_part(options: argparse.Namespace) -> bool:
         lines, has_passed = check_live_run(binary, directory, options)
     else:
         os.nice(10)
-        lines, has_passed = check_simulation(binary, directory, options)
+        check_trace = check_matches if options.only == "matches" else check_simulation
+        lines, has_passed = check_trace(binary, directory, options)
     print(*lines, sep="\n")
     if has_passed:
         shutil.rmtree(directory)

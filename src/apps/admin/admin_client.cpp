@@ -25,8 +25,9 @@ constexpr std::size_t max_connection_count = 768;  // Below the usual limit of 1
 constexpr std::size_t max_total_transfer_size = 12 << 20;
 constexpr std::size_t max_document_size = 256 << 20;
 constexpr int max_attempt_count = 8;  // A challenge can expire while other responses are parsed.
-// Once an origin or a majority has sent its ControlBasis, the others have this long.
-constexpr Duration basis_grace_period = 200ms;
+// Once a quorum has sent its ControlBasis or its status, the others have this long.
+constexpr Duration read_grace_period = 200ms;
+constexpr Duration write_grace_period = 500ms;  // The same for a control, which servers store.
 
 using ResultHandler = std::function<void(const HttpResult&)>;
 // Must call the handler exactly once, with the result whose body is the server's status.
@@ -79,6 +80,39 @@ std::vector<ServerReply> run_exchanges(boost::asio::io_context& context,
       std::min(max_connection_count, max_total_transfer_size / (transfer_size + 1) + 1);
   for (std::size_t count = 0; count < connection_count; ++count) start_next();
   context.run();
+  return replies;
+}
+
+// Like run_exchanges, but gives the other servers only `grace_period` after the quorum.
+std::vector<ServerReply> run_until_quorum(boost::asio::io_context& context,
+                                          const std::vector<AdminEndpoint>& endpoints,
+                                          const Exchange& start_exchange, std::size_t transfer_size,
+                                          const QuorumTest& completes_quorum,
+                                          Duration grace_period) {
+  boost::asio::steady_timer timer{context};
+  bool has_quorum = false;
+  std::size_t pending_count = endpoints.size();
+  const auto start_counted_exchange = [&](const AdminEndpoint& endpoint, ResultHandler finish) {
+    start_exchange(endpoint, [&, finish = std::move(finish)](const HttpResult& result) {
+      finish(result);
+      if (--pending_count == 0) timer.cancel();
+    });
+  };
+  const auto parse_result = [&](const AdminEndpoint& endpoint, const HttpResult& result) {
+    ServerReply reply = parse_reply(endpoint, result);
+    if (!has_quorum && reply.status && completes_quorum && completes_quorum(*reply.status)) {
+      has_quorum = true;
+      timer.expires_after(grace_period);
+      timer.async_wait([&](const auto& /*error*/) { context.stop(); });
+    }
+    return reply;
+  };
+  std::vector<ServerReply> replies =
+      run_exchanges(context, endpoints, start_counted_exchange, transfer_size, parse_result);
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index].status && replies[index].error.empty())
+      replies[index] = {.endpoint = endpoints[index], .error = "no answer yet"};
+  }
   return replies;
 }
 
@@ -161,7 +195,7 @@ std::vector<ControlBasis> fetch_control_bases(const std::vector<AdminEndpoint>& 
         if (has_quorum || (!reports.back().is_origin && 2 * reports.size() <= endpoints.size()))
           return;
         has_quorum = true;
-        timer.expires_after(basis_grace_period);
+        timer.expires_after(read_grace_period);
         timer.async_wait([&](const auto& /*error*/) { context.stop(); });
       });
   return reports;
@@ -174,18 +208,21 @@ std::string generate_request_id() {
 }
 
 std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
-                                        Duration timeout) {
+                                        Duration timeout, const QuorumTest& completes_quorum) {
   boost::asio::io_context context;
-  return run_exchanges(context, endpoints, [&](const auto& endpoint, ResultHandler finish) {
+  const auto start_exchange = [&](const AdminEndpoint& endpoint, ResultHandler finish) {
     start_http_call(context, {.address = endpoint.address, .path = "/status", .timeout = timeout},
                     std::move(finish));
-  });
+  };
+  return run_until_quorum(context, endpoints, start_exchange, 0, completes_quorum,
+                          read_grace_period);
 }
 
 std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                       const OperatorCredential& credential,
                                       const ControlRequest& request, Duration timeout,
-                                      const std::vector<AdminEndpoint>& origins) {
+                                      const std::vector<AdminEndpoint>& origins,
+                                      const QuorumTest& completes_quorum) {
   std::vector<AdminEndpoint> basis_endpoints = origins;
   std::ranges::copy_if(endpoints, std::back_inserter(basis_endpoints), [&](const auto& endpoint) {
     return std::ranges::count(origins, endpoint.name, &AdminEndpoint::name) == 0;
@@ -198,31 +235,11 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
   boost::asio::io_context context;
   const ControlSender sender{context, credential, "/control?signature=" + control.signature,
                              control.text, timeout};
-  bool is_confirmed = false;
-  std::vector<ServerReply> origin_replies;
-  const auto notify_secondaries = [&](const HttpResult& result) {
-    if (!needs_origin_confirmation(request.action) || result.status_code != 200 ||
-        std::exchange(is_confirmed, true))
-      return;
-    for (const AdminEndpoint& origin : origins) {
-      const auto store_reply = [&origin_replies, &origin](const HttpResult& origin_result) {
-        origin_replies.push_back(make_reply(origin, origin_result));
-      };
-      sender.start_attempt(origin, store_reply, 1);
-    }
+  const auto start_exchange = [&](const AdminEndpoint& endpoint, const ResultHandler& finish) {
+    sender.start_attempt(endpoint, finish, 1);
   };
-  std::vector<ServerReply> replies = run_exchanges(
-      context, endpoints,
-      [&](const auto& endpoint, const ResultHandler& finish) {
-        const auto handle_result = [&notify_secondaries, finish](const HttpResult& result) {
-          notify_secondaries(result);
-          finish(result);
-        };
-        sender.start_attempt(endpoint, handle_result, 1);
-      },
-      sender.body.size());
-  std::ranges::move(origin_replies, std::back_inserter(replies));
-  return replies;
+  return run_until_quorum(context, endpoints, start_exchange, sender.body.size(), completes_quorum,
+                          write_grace_period);
 }
 
 void fetch_revoked_ids(std::vector<ServerReply>& replies, const OperatorCredential& credential,

@@ -21,16 +21,21 @@ struct ServerReply {
   std::string error;  // Printable ASCII. Set if `status` is not.
 };
 
+// True for a reply after which the other servers have only a short grace period to answer.
+using QuorumTest = std::function<bool(const ServerStatus& status)>;
+
 // Both functions return one reply per endpoint, in order. `timeout` applies to each HTTP request.
+// Without `completes_quorum`, they wait for every server.
 [[nodiscard]] std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
-                                                      Duration timeout);
+                                                      Duration timeout,
+                                                      const QuorumTest& completes_quorum = {});
 // A reply with a status confirms that the server has applied and stored `request`. Its version
-// comes from `endpoints` and `origins`. If needs_origin_confirmation holds, `origins` get it
-// after the first confirmation, and their replies follow those of `endpoints`.
+// comes from `endpoints` and `origins`.
 [[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                                     const OperatorCredential& credential,
                                                     const ControlRequest& request, Duration timeout,
-                                                    const std::vector<AdminEndpoint>& origins = {});
+                                                    const std::vector<AdminEndpoint>& origins = {},
+                                                    const QuorumTest& completes_quorum = {});
 
 // Completes the revoked ids in `replies`, with one request for each distinct set of them. A status
 // whose ids have changed meanwhile keeps its revocation_summary.

@@ -295,9 +295,7 @@ class HttpAdminServer final : public AdminServer {
       const ControlRequest request = parse_json(control.text);
       validate_request(request);
       const std::string_view action_name = get_action_name(request.action);
-      const bool is_key_change =
-          needs_origin_confirmation(request.action) && name_.role == Role::origin;
-      if (!is_action_for_role(request.action, name_.role) && !is_key_change) {
+      if (!is_action_for_role(request.action, name_.role)) {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }

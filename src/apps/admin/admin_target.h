@@ -22,6 +22,8 @@ struct AdminTarget {
   std::map<std::string, DocumentReader> documents;  // By "/" and the action.
   // Called about every second with the ids of the site list in force.
   std::function<void(const std::set<std::uint32_t>& site_ids)> observe_sites = [](const auto&) {};
+  // For ReplicaConfig::get_committed_matches.
+  std::function<MatchTable()> get_committed_matches = [] { return MatchTable{}; };
 };
 
 // Adds the role's state and metrics, and the metrics of `loop`, to `status`.

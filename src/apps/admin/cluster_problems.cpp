@@ -189,7 +189,7 @@ class ProblemFinder {
   void check_matches() {
     if (summary_.stream_state != StreamState::live || matches_.matches.size() < 2) return;
     for (const auto& [name, match] : matches_.matches) {
-      if (matches_.has_ended(match) || !is_without_video(name)) continue;
+      if (match.has_ended() || !is_without_video(name)) continue;
       stopped_streams_.insert(name);
       problems_.push_back({critical,
                            "stream",
@@ -374,8 +374,7 @@ class ProblemFinder {
     for (const TrackSummary& track : summary_.tracks) {
       const std::string stream_name = track.name.substr(0, track.name.find('/'));
       const auto match = matches_.matches.find(stream_name);
-      if (match != matches_.matches.end() && matches_.has_ended(match->second) &&
-          track.input_kbps == 0)
+      if (match != matches_.matches.end() && match->second.has_ended() && track.input_kbps == 0)
         continue;
       if (track.exceeds_contract)
         rate_detail += fmt::format(" Track {} {}.", track.name, describe_requirement(track));

@@ -98,7 +98,11 @@ void restore_matches(ControlState& state, ControlState matches,
     if (is_newer(state, previous, "match_start_times/")) match = match.get_next_match();
     const ControlState& latest = is_newer(matches, released, "ended_streams/") ? matches : released;
     if (latest.controls.matches.has_ended(name)) match = match.get_break();
-    state.controls.matches.set_serial(name, match.serial);
+    if (match.serial == 1) {
+      state.controls.matches.end_migrated_match(name);
+    } else {
+      state.controls.matches.set_serial(name, match.serial);
+    }
   }
 }
 

@@ -59,13 +59,11 @@ std::vector<ControlRequest> plan_match_control(ControlRequest request,
     request.stream_name = resolve_stream_name(request.stream_name, summary);
   }
   const auto other_match = std::ranges::find_if(summary.matches, [&](const auto& entry) {
-    return entry.first != request.stream_name && !summary.has_ended(entry.second);
+    return entry.first != request.stream_name && !entry.second.has_ended();
   });
   const bool needs_fleet = other_match != summary.matches.end();
-  if (request.action == idle_fleet && (!summary.has_origin || summary.edge_count == 0)) {
-    throw std::invalid_argument(fmt::format("no {} answers, so a match may be running",
-                                            summary.has_origin ? "edge" : "origin"));
-  }
+  if (request.action == idle_fleet && !summary.has_origin)
+    throw std::invalid_argument("no origin answers, so a match may be running");
   if (request.action == idle_fleet && needs_fleet) {
     throw std::invalid_argument(fmt::format(
         "the match on stream {} has not ended; run end-match first", other_match->first));
@@ -73,8 +71,8 @@ std::vector<ControlRequest> plan_match_control(ControlRequest request,
   if (request.action == switch_encoder) {
     request.encoder = resolve_encoder(request.encoder, summary.matches[request.stream_name]);
   }
-  if (request.action == start_match) return {{.action = wake_fleet}, request};
-  if (request.action == end_match && summary.has_origin && summary.edge_count > 0 && !needs_fleet)
+  if (request.action == start_match) return {request, {.action = wake_fleet}};
+  if (request.action == end_match && summary.has_origin && !needs_fleet)
     return {request, {.action = idle_fleet}};
   return {request};
 }

@@ -10,8 +10,9 @@ namespace fogrelay::admin {
 }
 
 // Fills in an omitted stream or encoder from the servers' `statuses`. The start of a match also
-// wakes the fleet, and the end of the last one idles it. Throws std::invalid_argument if the
-// control is ambiguous, names what does not exist, or has a precondition that cannot be checked.
+// wakes the fleet, and the end of the last one idles it; that request is the second. Throws
+// std::invalid_argument if the control is ambiguous, names what does not exist, or has a
+// precondition that cannot be checked.
 [[nodiscard]] std::vector<ControlRequest> plan_match_control(
     ControlRequest request, const std::vector<ServerReply>& statuses);
 // True if a scheduler idles its fog nodes, although a match is not known to have ended.

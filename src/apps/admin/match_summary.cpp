@@ -8,10 +8,21 @@ namespace fogrelay::admin {
 namespace {
 
 std::string describe_match_state(const MatchSummary& summary, const MatchStatus& match) {
-  if (summary.edge_count == 0) return "unknown";
-  if (match.ended_edge_count == 0) return "started";
-  if (summary.has_ended(match)) return "ended";
-  return fmt::format("ended only on {} of {} edges", match.ended_edge_count, summary.edge_count);
+  if (!summary.has_origin && summary.edge_count == 0) return "unknown";
+  if (!match.is_pending()) return match.has_ended() ? "ended" : "started";
+  return is_break({.serial = match.requested_serial}) ? "end pending" : "start pending";
+}
+
+// One edge may have been stolen, so it cannot change the result alone.
+std::uint32_t combine_serials(const std::vector<ServerReply>& replies, const auto& read_serial) {
+  std::map<Role, std::vector<std::uint32_t>> serials;
+  for (const ServerReply& reply : replies) {
+    if (reply.status) serials[reply.status->name.role].push_back(read_serial(*reply.status));
+  }
+  if (serials.contains(Role::origin)) return std::ranges::max(serials[Role::origin]);
+  std::vector<std::uint32_t>& edge_serials = serials[Role::edge];
+  std::ranges::sort(edge_serials);
+  return edge_serials.empty() ? 0 : edge_serials[edge_serials.size() / 2];
 }
 
 std::string describe_fleet_state(const MatchSummary& summary) {
@@ -36,8 +47,8 @@ MatchSummary summarize_matches(const std::vector<ServerReply>& replies) {
     summary.edge_count += status.name.role == Role::edge ? 1 : 0;
     summary.scheduler_count += status.name.role == Role::scheduler ? 1 : 0;
     summary.idle_scheduler_count += status.controls.is_fleet_idle ? 1 : 0;
-    for (const std::string& name : status.controls.matches.list_ended_streams())
-      ++summary.matches[name].ended_edge_count;
+    for (const auto& [name, match] : status.controls.matches.list_matches())
+      summary.matches.try_emplace(name);
     for (const auto& [state, count] : status.box_counts) summary.box_counts[state] += count;
     summary.fallback_box_count += status.fallback_box_count;
     for (const auto& [name, address] : status.controls.preferred_encoders) {
@@ -45,15 +56,24 @@ MatchSummary summarize_matches(const std::vector<ServerReply>& replies) {
         preferred_encoders[name] = address;
     }
   }
-  if (origin == nullptr) return summary;
-  summary.has_origin = true;
-  std::map<std::string, MatchStatus> matches;
-  for (const TrackStatus& track : origin->tracks) {
-    matches.try_emplace(track.stream_name,
-                        MatchStatus{summary.matches[track.stream_name].ended_edge_count,
-                                    track.encoders, preferred_encoders[track.stream_name]});
+  summary.has_origin = origin != nullptr;
+  if (summary.has_origin) {
+    summary.matches.clear();
+    for (const TrackStatus& track : origin->tracks) {
+      summary.matches.try_emplace(
+          track.stream_name,
+          MatchStatus{.encoders = track.encoders,
+                      .preferred_encoder = preferred_encoders[track.stream_name]});
+    }
   }
-  summary.matches = std::move(matches);
+  for (auto& [name, match] : summary.matches) {
+    match.committed_serial = combine_serials(replies, [&name = name](const ServerStatus& status) {
+      return status.committed_matches.get_match(name).serial;
+    });
+    match.requested_serial = combine_serials(replies, [&name = name](const ServerStatus& status) {
+      return status.controls.matches.get_match(name).serial;
+    });
+  }
   return summary;
 }
 

@@ -6,28 +6,31 @@
 namespace fogrelay::admin {
 
 struct MatchStatus {
-  std::size_t ended_edge_count = 0;
+  // The highest of the origins that answer. Without one, the median of the edges.
+  std::uint32_t committed_serial = 0;
+  std::uint32_t requested_serial = 0;   // The same, of the controls.
   std::vector<EncoderStatus> encoders;  // Of its first track, at the active origin if there is one.
   std::string preferred_encoder;        // Empty if no origin has one.
+
+  [[nodiscard]] bool is_pending() const { return requested_serial > committed_serial; }
+  [[nodiscard]] bool has_ended() const {
+    return is_break({.serial = committed_serial}) && !is_pending();
+  }
 };
 
 // Covers the servers that answered.
 struct MatchSummary {
   std::map<std::string, MatchStatus> matches;  // By stream name.
-  bool has_origin = false;                     // Without one, only ended matches are known.
+  bool has_origin = false;  // Without one, only streams that have had a break are known.
   std::size_t edge_count = 0;
   std::size_t scheduler_count = 0;
   std::size_t idle_scheduler_count = 0;
   std::map<std::string, std::uint64_t> box_counts;  // By state.
   std::uint64_t fallback_box_count = 0;             // Their first schedulers may count them too.
 
-  [[nodiscard]] bool has_ended(const MatchStatus& match) const {
-    return edge_count > 0 && match.ended_edge_count == edge_count;
-  }
   [[nodiscard]] bool have_all_ended() const {
-    return !matches.empty() && std::ranges::all_of(matches, [this](const auto& entry) {
-      return has_ended(entry.second);
-    });
+    return !matches.empty() &&
+           std::ranges::all_of(matches, [](const auto& entry) { return entry.second.has_ended(); });
   }
   [[nodiscard]] bool is_fleet_idle() const {
     return scheduler_count > 0 && idle_scheduler_count == scheduler_count;

@@ -31,12 +31,6 @@ void ReplicaHost::extend_status(TimePoint now, ServerStatus& status) const {
   }
   status.site_list_version = replica_.get_site_list_version();
   status.site_ids = replica_.get_site_ids();
-  if (status.name.role != Role::origin) return;
-  for (TrackStatus& track : status.tracks) {
-    MetricCollector{track.metrics}.add_count(
-        "origin_track_match_ended", "1 while the match on the track's stream has ended.",
-        controls.state.controls.matches.has_ended(track.stream_name));
-  }
 }
 
 SharedControls ReplicaHost::get_controls() const {

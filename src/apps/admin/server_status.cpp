@@ -125,6 +125,8 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
   if (!status.site_ids.empty()) {
     json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
   }
+  for (const auto& [name, match] : status.committed_matches.list_matches())
+    json["committed_match_serials"][name] = match.serial;
   for (const ViewerGroupStatus& group : status.viewer_groups) {
     json["viewers"].push_back({{"stream", group.stream_name},
                                {"client", group.client_name},
@@ -163,6 +165,10 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
   }
   status.recent_controls = json.value("recent_controls", std::set<std::string>{});
   if (json.contains("records")) status.record_coverage = json["records"].get<RecordCoverage>();
+  for (const auto& [name, serial] :
+       json.value("committed_match_serials", std::map<std::string, std::uint32_t>{})) {
+    status.committed_matches.set_serial(validate_stream_name(name), serial);
+  }
   if (json.contains("site_list")) {
     json["site_list"].at("version").get_to(status.site_list_version);
     json["site_list"].at("ids").get_to(status.site_ids);

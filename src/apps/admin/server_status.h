@@ -94,6 +94,8 @@ struct ServerStatus {
   std::set<std::uint32_t> site_ids;  // Of that list.
   std::vector<ViewerGroupStatus> viewer_groups;
   std::optional<RecordCoverage> record_coverage;  // Of an edge.
+  // In the stream index of an origin or an edge. Controls::matches has the requests.
+  MatchTable committed_matches;
 
   [[nodiscard]] RevocationSummary summarize_revocations() const;
   // Keeps the 100 lowest node ids, and no id of an account.

@@ -7,6 +7,8 @@
 
 #include "apps/admin/cluster_summary.h"
 #include "apps/admin/match_controls.h"
+#include "apps/cli/control_request.h"
+#include "apps/cli/match_command.h"
 #include "apps/cli/operator_options.h"
 #include "apps/config/cluster_config.h"
 #include "apps/config/command_line.h"
@@ -94,10 +96,9 @@ void check_measured_rate(const ControlOptions& options, const admin::TrackStatus
 
 void check_track_rate(const admin::OperatorConfig& config, const ControlOptions& options) {
   const std::uint16_t track_id = options.track_id;
-  std::vector<admin::AdminEndpoint> origins = config.endpoints;
-  std::erase_if(origins, [](const auto& endpoint) { return endpoint.name.role != Role::origin; });
   std::set<std::uint16_t> track_ids;
-  for (const admin::ServerReply& reply : admin::fetch_statuses(origins, admin_request_timeout)) {
+  for (const admin::ServerReply& reply :
+       admin::fetch_statuses(list_origins(config), admin_request_timeout)) {
     if (!reply.status) continue;
     for (const admin::TrackStatus& track : reply.status->tracks) {
       track_ids.insert(track.id);
@@ -117,51 +118,6 @@ StreamContract get_contract(const ControlOptions& options) {
     contract.buffer_size = static_cast<std::uint64_t>(*options.buffer_kbit * bytes_per_kilobit);
   contract.peak_rate = options.peak_kbps ? from_kbps(*options.peak_kbps) : find_peak_rate(contract);
   return contract;
-}
-
-// The match ends where the active origin applies end-match. Returns false, and prints the cause,
-// unless that origin has confirmed it, or all have, one of which is the next to become active.
-bool check_origin_confirmation(const std::vector<admin::ServerReply>& origin_replies) {
-  const auto is_confirmed = [](const auto& reply) { return reply.status.has_value(); };
-  const auto is_active = [](const auto& reply) { return reply.status && reply.status->is_active; };
-  if (std::ranges::any_of(origin_replies, is_active) ||
-      (!origin_replies.empty() && std::ranges::all_of(origin_replies, is_confirmed)))
-    return true;
-  print_failures(origin_replies);
-  fmt::print(
-      stderr,
-      "fogrelay: no active origin confirmed end-match, so players may count the chunks of "
-      "the break as part of the match. Repeat the command when an edge and that origin answer\n");
-  return false;
-}
-
-int send_request(const admin::OperatorConfig& config, const ControlRequest& request) {
-  const ControlAction action = request.action;
-  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
-  std::erase_if(endpoints, [action](const admin::AdminEndpoint& endpoint) {
-    return !is_action_for_role(action, endpoint.name.role);
-  });
-  if (endpoints.empty()) {
-    throw std::invalid_argument(
-        fmt::format("the operator file lists no server for {}", get_action_name(action)));
-  }
-  std::vector<admin::AdminEndpoint> origins = config.endpoints;
-  std::erase_if(origins, [](const auto& endpoint) { return endpoint.name.role != Role::origin; });
-  auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
-                                     admin_request_timeout, origins);
-  const std::vector origin_replies(replies.begin() + std::ssize(endpoints), replies.end());
-  replies.resize(endpoints.size());
-  const std::size_t failure_count = print_failures(replies);
-  const Role role = endpoints.front().name.role;
-  const bool has_one_role = role == endpoints.back().name.role;
-  fmt::print("{}: confirmed by {} of {} {}s\n", get_action_name(action),
-             replies.size() - failure_count, replies.size(),
-             has_one_role ? get_role_name(role) : "server");
-  const bool lacks_sites =
-      endpoints.back().name.role != Role::origin && print_unlisted_sites(config, replies) > 0;
-  const bool lacks_origin =
-      needs_origin_confirmation(action) && !check_origin_confirmation(origin_replies);
-  return failure_count == 0 && !lacks_sites && !lacks_origin ? 0 : 1;
 }
 
 // Servers accept requests of up to 256 KiB.
@@ -211,31 +167,9 @@ int run_control(const ControlOptions& options, ControlAction action) {
 }
 
 int run_match_control(const ControlOptions& options, ControlAction action) {
-  const admin::OperatorConfig config =
-      admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
-  using enum ControlAction;
-  int exit_code = 0;
-  bool needs_fleet_check = false;
-  const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
-  for (const ControlRequest& request : admin::plan_match_control(
-           {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
-           statuses)) {
-    exit_code |= send_request(config, request);
-    needs_fleet_check |= request.action == idle_fleet || request.action == start_match;
-    if (request.action == switch_encoder) {
-      fmt::print("The preferred encoder is {}. To select another, add its address.\n",
-                 request.encoder);
-    }
-  }
-  // Of two commands that start a match and idle the fleet concurrently, at least one sees the
-  // other.
-  if (needs_fleet_check && admin::is_fleet_idle_during_match(
-                               admin::fetch_statuses(config.endpoints, admin_request_timeout))) {
-    fmt::print(stderr, "fogrelay: a match is running, so the fleet must not idle\n");
-    exit_code |= send_request(config, {.action = wake_fleet});
-    if (action == idle_fleet) exit_code = 1;
-  }
-  return exit_code;
+  return execute_match_control(
+      admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path)),
+      {.action = action, .stream_name = options.stream_name, .encoder = options.encoder});
 }
 
 }  // namespace
@@ -243,7 +177,7 @@ int run_match_control(const ControlOptions& options, ControlAction action) {
 void add_control_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<ControlOptions>();
   CLI::App* command = app.add_subcommand(
-      "control", "Change a running cluster; exit with 1 unless every server confirms");
+      "control", "Change a running cluster; exit with 1 unless the change is in force");
   add_operator_config_option(*command, options->config_path);
   command->require_subcommand(1);
   const auto add_action = [&](ControlAction action, const std::string& help) {

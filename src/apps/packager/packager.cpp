@@ -7,6 +7,7 @@
 #include "media/playback/cdn/pull_server.h"
 #include "roles/edge/stream/origin_follower.h"
 #include "wire/credentials.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::packager {
 namespace {
@@ -18,7 +19,7 @@ constexpr Duration tick_interval = 100ms;
 constexpr Duration min_reordering_delay = 300ms;
 // A start fetches this much from the origin's log, and so has the playlists of any other packager.
 constexpr Duration history_duration = playback::max_history_age + 12s;
-// Older controls can lack an end-match or a start-match.
+// Older controls can lack the revocation of an account.
 constexpr Duration max_control_age = 2s;
 constexpr Duration leader_timeout = 500ms;
 
@@ -59,11 +60,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     report_ = server_.get_report();
   }
 
-  void confirm_controls(TimePoint confirmation_time) override {
-    control_time_ = confirmation_time;
-    if (std::exchange(matches_, *config_.matches) != *config_.matches)
-      server_.set_matches(matches_);
-  }
+  void confirm_controls(TimePoint confirmation_time) override { control_time_ = confirmation_time; }
 
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
     server_.set_revoked_viewers(std::move(viewer_ids));
@@ -110,6 +107,10 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
       if (key.second == ChainKind::span)
         server_.update_timeline(key.first, playback::read_timeline(index, key.first));
     }
+    MatchTable matches = matches_;
+    for (const CatalogStream& stream : follower_.get_catalog_store().get_catalog().streams)
+      matches.set_serial(stream.name, index.get_match(derive_stream_id(stream.name)).serial);
+    if (std::exchange(matches_, matches) != matches) server_.set_matches(matches);
     for (auto& [track_id, sequencer] : sequencers_) package_chunks(now, sequencer);
   }
 
@@ -209,7 +210,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   TimePoint healthy_time_;
   TimePoint leader_time_ = infinite_past;   // Of its latest status.
   MatchTable matches_;                      // As last given to server_.
-  TimePoint control_time_ = infinite_past;  // When an origin last confirmed them.
+  TimePoint control_time_ = infinite_past;  // When an origin last confirmed the controls.
   bool is_token_refused_ = false;  // By the leader, which then withholds the log and its clock.
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;

@@ -17,7 +17,7 @@ struct PackagerConfig : ServerConfig {
 // is_ready(): it is current with an origin.
 class Packager : public Node {
  public:
-  // ServerConfig::matches are at least as new as an origin's at `confirmation_time`. The
+  // The controls are at least as new as an origin's at `confirmation_time`. The
   // packager serves nothing unless that time is recent.
   virtual void confirm_controls(TimePoint confirmation_time) = 0;
   // Refuses the signed URLs of these viewers.

@@ -19,13 +19,21 @@ admin::AdminTarget create_admin_target(origin::Origin& origin,
   };
   const auto collect_role_status = [&](admin::ServerStatus& status) {
     status.is_active = origin.is_active();
+    status.committed_matches = origin.get_committed_matches();
     for (const origin::TrackConfig& track : tracks) {
       status.tracks.push_back({track.id.value, track.stream_name, track.rendition_name});
       admin::MetricCollector collector{status.tracks.back().metrics};
       origin.collect_track_metrics(track.id, collector);
+      collector.add_count("origin_track_match_ended",
+                          "1 while the match on the track's stream has ended.",
+                          status.committed_matches.has_ended(track.stream_name));
     }
   };
-  return {Role::origin, origin, apply_controls, collect_role_status};
+  return {.role = Role::origin,
+          .node = origin,
+          .apply_controls = apply_controls,
+          .collect_role_status = collect_role_status,
+          .get_committed_matches = [&origin] { return origin.get_committed_matches(); }};
 }
 
 admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve) {
@@ -34,6 +42,7 @@ admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reser
   };
   const auto collect_role_status = [&edge](admin::ServerStatus& status) {
     status.is_drained = edge.is_drained();
+    status.committed_matches = edge.get_committed_matches();
     status.set_flag("edge_joins_frozen", "1 if an operator has frozen joins.",
                     status.controls.are_joins_frozen);
     for (const edge::TrackAudience& track : edge.list_audiences()) {

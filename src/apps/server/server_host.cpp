@@ -111,6 +111,7 @@ class ServerHost {
          .origins = std::move(other_origins),
          .first_site_list_version = options_.first_site_list_version,
          .apply_controls = target.apply_controls,
+         .get_committed_matches = target.get_committed_matches,
          .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path)},
         options_.state_directory,
         role,

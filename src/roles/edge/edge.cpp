@@ -16,6 +16,7 @@
 #include "transport/site_list.h"
 #include "wire/credentials.h"
 #include "wire/index_query.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -50,14 +51,19 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         sweep_time_(now) {
     context_.content_keys = &follower_.get_content_keys();
     context_.index = &follower_.get_index();
-    follower_.set_match_table(*context_.config.matches);
+    context_.config.get_committed_match = std::bind_front(&StreamIndex::get_match, context_.index);
     follower_.restore_index(std::move(context_.config.index));
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
     if (has_packet_type(datagram, PacketType::index_query)) {
-      const Bytes reply = answer_index_query(follower_.get_index(), datagram);
+      const Bytes reply =
+          answer_index_query(follower_.get_index(), datagram, [&](TrackId id, Duration age) {
+            const EdgeTrack* track = context_.tracks.find_track(id);
+            return track != nullptr ? track->store.find_expired_sequence(now - age)
+                                    : SequenceNumber{};
+          });
       if (!reply.empty()) context_.paced_network.send(source, reply, {});
     } else if (!follower_.handle_datagram(now, source, datagram) &&
                !admission_.handle_datagram(now, source, datagram) &&
@@ -206,7 +212,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.overflow_url = std::move(url).value_or(context_.settings.overflow_url);
   }
   void set_rollout(double fraction) override { context_.rollout.set_fraction(now_, fraction); }
-  void handle_match_change() override { players_.handle_match_change(now_); }
+  [[nodiscard]] MatchTable get_committed_matches() const override {
+    MatchTable matches;
+    for (const std::string& name : context_.config.stream_names)
+      matches.set_serial(name, context_.index->get_match(derive_stream_id(name)).serial);
+    return matches;
+  }
   [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
     std::map<std::string, std::uint64_t> byte_counts;
     for (const auto& [track_id, total] : context_.queue.get_counters().player_byte_counts) {
@@ -306,7 +317,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.tracks.add_track(header.track_id).store.mark_expired(header.sequence);
   }
 
-  void handle_index_change(TimePoint /*now*/) override { has_unsaved_records_ = true; }
+  void handle_index_change(TimePoint now) override {
+    has_unsaved_records_ = true;
+    players_.follow_matches(now);
+  }
 
   void prepare_poll(OriginPoll& poll) override { admission_.prepare_poll(poll); }
   void handle_status(TimePoint now, const OriginStatus& status) override {

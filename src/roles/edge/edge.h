@@ -77,8 +77,8 @@ class Edge : public Node, public InputDecoder {
   virtual void set_overflow_url(std::optional<std::string> url) = 0;
   // Only this share of the accounts is admitted. The players of the others are asked to leave.
   virtual void set_rollout(double fraction) = 0;
-  // Call after each assignment of ServerConfig::matches.
-  virtual void handle_match_change() = 0;
+  // The serials in the stream index, for the streams of the last catalog.
+  [[nodiscard]] virtual MatchTable get_committed_matches() const = 0;
   // The stripe data sent to players since the last call, by stream name or rehearsal_match_name.
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> take_player_byte_counts() = 0;
   [[nodiscard]] virtual const ClusterInfo& get_cluster() const = 0;  // With the latest site list.

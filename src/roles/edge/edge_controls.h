@@ -6,7 +6,6 @@
 
 namespace fogrelay::edge {
 
-// The edge's ServerConfig must have controls.matches already.
 // reset-reserve restores `configured_reserve`. Throws like Edge::set_site_list.
 inline void apply_controls(Edge& edge, const Controls& controls, double configured_reserve) {
   if (!controls.site_list.empty()) edge.set_site_list(controls.site_list);
@@ -16,7 +15,6 @@ inline void apply_controls(Edge& edge, const Controls& controls, double configur
   edge.set_overflow_url(controls.overflow_url);
   edge.set_rollout(controls.rollout_fraction.value_or(1));
   edge.set_expected_viewers(controls.expected_viewers);
-  edge.handle_match_change();
   edge.set_revoked_viewers(controls.revoked_viewer_ids);
   edge.set_draining(controls.is_draining);
 }

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "wire/stream_access.h"
-
 namespace fogrelay::origin {
 namespace {
 
@@ -22,8 +20,15 @@ void ChunkSealer::observe_key(TimePoint time, std::uint32_t key_id) {
   if (key_id <= key_id_ || get_key_generation(key_id) > config_.keys->get_newest_generation()) {
     return;
   }
+  // Only the successor of a key is known to have the same viewers.
+  if (key_id_ && key_id != increment_key_id(*key_id_)) match_.reset();
   key_id_ = key_id;
   key_start_time_ = time;
+}
+
+void ChunkSealer::inherit_key(const IndexRecord* span) {
+  // A newer key has sealed no published chunk, so at most the viewers of `span` have it.
+  if (is_key_current_ && span != nullptr) match_ = span->match;
 }
 
 void ChunkSealer::resume_span(TimePoint chunk_time, const IndexRecord& span) {
@@ -31,12 +36,13 @@ void ChunkSealer::resume_span(TimePoint chunk_time, const IndexRecord& span) {
   resumed_key_ = {span.key_id, span.match, chunk_time + std::min(max_resumed_outage, interval)};
 }
 
-Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header) {
+Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, const MatchId& match,
+                              ChunkHeader& header) {
   header.sequence = draft.sequence;
   header.predecessor_age =
       draft.sequence.get_index() == 0 ? 0us : draft.first_byte_time - first_byte_time_;
   first_byte_time_ = draft.first_byte_time;
-  header.key_id = rotate_key(now, header.track_id);
+  header.key_id = rotate_key(now, match);
   header.format = draft.format;
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
@@ -52,26 +58,19 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
                     config_.keys->derive_content_key(header.track_id, header.key_id), signing_key_);
 }
 
-MatchId ChunkSealer::get_current_match(TrackId track_id) const {
-  const auto track = std::ranges::find(config_.tracks, track_id, &TrackConfig::id);
-  return config_.get_current_match(
-      track == config_.tracks.end() ? 0 : derive_stream_id(track->stream_name));
-}
-
-std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
+std::uint32_t ChunkSealer::rotate_key(TimePoint now, const MatchId& match) {
   const Duration interval = config_.cluster->settings.key_rotation_interval;
   // No earlier id exceeds the one from the wall clock, even if all state is lost.
   const Duration wall_time = std::max(config_.get_wall_time(now), 0us);
   const Duration id_duration = std::max(interval / clock_ids_per_interval, min_clock_id_duration);
   const auto clock_id = static_cast<std::uint32_t>(wall_time / id_duration);
   std::uint32_t key_id = key_id_.value_or(clock_id);
-  const MatchId match = get_current_match(track_id);
   if (!match_ && now < resumed_key_.expiry_time && key_id_ == resumed_key_.id &&
       match == resumed_key_.match) {
     match_ = match;
   }
-  const bool is_first_key = !match_;
-  const bool is_new_match = std::exchange(match_, match) != match;
+  const bool is_first_key = !match_ && !is_key_current_;
+  const bool is_new_match = match_ != match;
   if (key_id_ && (is_new_match || now - key_start_time_ >= 2 * interval)) {
     // Edges have handed out the next key in advance.
     key_id = increment_key_id(increment_key_id(key_id));
@@ -85,6 +84,8 @@ std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
     key_id = std::max(key_id, move_key_id(clock_id, generation));
   }
   observe_key(now, key_id);
+  match_ = match;
+  is_key_current_ = true;
   if (signing_generation_ != get_key_generation(key_id)) {
     signing_generation_ = get_key_generation(key_id);
     signing_key_ =

@@ -1,10 +1,10 @@
 #include "roles/origin/index_writer.h"
 
+#include "base/invariant.h"
+#include "wire/stream_access.h"
+
 namespace fogrelay::origin {
 namespace {
-
-// An edge that takes a chunk's successor reports it within this time of that chunk's start.
-constexpr Duration edge_report_timeout = 1s;
 
 bool is_stopped(const Catalog& catalog, TrackId track_id) {
   return std::ranges::any_of(catalog.streams, [&](const CatalogStream& stream) {
@@ -36,38 +36,40 @@ SignedRecord IndexWriter::create_record(SequenceNumber predecessor, IndexRecord 
                      derive_signing_key(config_.keys->get_active().signing_seed.value()));
 }
 
-// The operator's clock may be wrong by seconds, so the result precedes no chunk that an edge may
-// have delivered.
-SequenceNumber IndexWriter::find_match_end(TimePoint now, SequenceNumber predecessor,
-                                           SequenceNumber edge_sequence) const {
-  const std::optional<BreakStart> start = config_.matches->find_break_start_after(span_.match);
-  if (!start || is_break(span_.match)) return {};
-  // The controls have the times of only the last few breaks.
-  const bool is_later_break =
-      start->serial > span_.match.get_break().serial && edge_sequence.is_set();
-  const LoggedChunk* first = nullptr;  // Of the break.
-  for (const ChainLink& link :
-       log_.get_track(track_id_).trace_chain(config_.cluster->settings, predecessor)) {
-    if (link.chunk == nullptr || link.sequence <= edge_sequence ||
-        (!is_later_break && link.chunk->wall_time <= start->wall_time)) {
-      break;
-    }
-    first = link.chunk;
+MatchId IndexWriter::get_current_match(const std::string& stream_name) const {
+  MatchId match = log_.get_index_log().get_index().get_match(derive_stream_id(stream_name));
+  // Another server's controls may undo a migrated break.
+  if (config_.matches->has_assigned_serial(stream_name) || !*config_.is_catching_up)
+    match.serial = std::max(match.serial, config_.matches->get_match(stream_name).serial);
+  if (span_.match.stream_id == match.stream_id)
+    match.serial = std::max(match.serial, span_.match.serial);
+  return match;
+}
+
+const IndexRecord* IndexWriter::find_inherited_span(const ChunkHeader& header) const {
+  const RecordChain& chain = log_.get_index_log().get_index().get_chain(track_id_);
+  const IndexRecord* span = &span_;
+  if (span->first_sequence > header.sequence) {
+    const auto entry = chain.find_entry(header.sequence);
+    if (entry == chain.get_records().end()) return nullptr;
+    span = &entry->second;
   }
-  if (first == nullptr) return {};
-  const SequenceNumber last = first->header.predecessor;
-  const LoggedChunk* last_chunk = log_.get_track(track_id_).find_chunk(last);
-  if (last_chunk != nullptr &&
-      config_.get_wall_time(now) - last_chunk->wall_time < edge_report_timeout) {
-    return {};
-  }
-  // The break may be longer than the log's retention.
-  return log_.get_track(track_id_).has_expired(last) && edge_sequence.is_set() ? edge_sequence
-                                                                               : last;
+  return span->id.get_epoch() == header.sequence.get_epoch() && span->key_id == header.key_id
+             ? span
+             : nullptr;
+}
+
+void IndexWriter::add_sealed_chunk(const MatchId& match, std::uint32_t key_id) {
+  check_invariant(key_id != sealed_key_id_ || match == sealed_match_,
+                  "a key seals the chunks of one serial");
+  sealed_key_id_ = key_id;
+  sealed_match_ = match;
 }
 
 void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const MatchId& match,
-                              std::uint32_t key_id, SequenceNumber edge_sequence) {
+                              std::uint32_t key_id) {
+  check_invariant(match.stream_id != span_.match.stream_id || match.serial >= span_.match.serial,
+                  "a stream's serial never decreases");
   const std::uint32_t epoch = last_id_.get_epoch();
   const Generation generation = config_.keys->get_phase().active;
   const bool has_stopped = is_stopped(peers_.get_catalog_store().get_catalog(), track_id_);
@@ -85,10 +87,7 @@ void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const M
                     .match = match,
                     .key_id = key_id,
                     .is_stopped = has_stopped,
-                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{},
-                    .match_end_sequence = span_.match.covers_match(match)
-                                              ? SequenceNumber{}
-                                              : find_match_end(now, predecessor, edge_sequence)}));
+                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
   span_ = static_cast<const IndexRecord&>(record);
   span_generation_ = generation;
   log_.add_record(record, RecordState::pending);

@@ -13,11 +13,17 @@ class IndexWriter {
   IndexWriter(const OriginConfig& config, ChunkLog& log, ChunkServer& server,
               const OriginClient& peers, TrackId track_id, std::uint32_t epoch);
 
+  // The match of the next chunk: the latest of the operators' request, the committed spans of the
+  // stream's tracks and this track's newest span.
+  [[nodiscard]] MatchId get_current_match(const std::string& stream_name) const;
+  // The span of the earlier epoch's chunk `header`, or nullptr if the log does not say.
+  [[nodiscard]] const IndexRecord* find_inherited_span(const ChunkHeader& header) const;
   // Starts a pending span after the chunk `predecessor`, unless the current span has the same
-  // properties. The first call always starts one. `edge_sequence` is the highest chunk that an edge
-  // has reported.
+  // properties. The first call always starts one.
   void update_span(TimePoint now, SequenceNumber predecessor, const MatchId& match,
-                   std::uint32_t key_id, SequenceNumber edge_sequence);
+                   std::uint32_t key_id);
+  // Call for the last inherited chunk, and for each new one. `key_id` has sealed it for `match`.
+  void add_sealed_chunk(const MatchId& match, std::uint32_t key_id);
   // True if a pending span starts at or before the chunk `sequence`.
   [[nodiscard]] bool has_pending_span(SequenceNumber sequence) const {
     return !pending_spans_.empty() && pending_spans_.front().first_sequence <= sequence;
@@ -32,9 +38,6 @@ class IndexWriter {
 
  private:
   [[nodiscard]] SignedRecord create_record(SequenceNumber predecessor, IndexRecord record);
-  // IndexRecord::match_end_sequence of a span that ends the match of span_.
-  [[nodiscard]] SequenceNumber find_match_end(TimePoint now, SequenceNumber predecessor,
-                                              SequenceNumber edge_sequence) const;
   [[nodiscard]] RecordId get_newest_id(ChainKind kind) const;  // Of the committed records.
 
   const OriginConfig& config_;
@@ -42,10 +45,12 @@ class IndexWriter {
   ChunkServer& server_;
   const OriginClient& peers_;
   TrackId track_id_;
-  RecordId last_id_;                // This term's newest record, or its epoch alone.
-  IndexRecord span_;                // The newest one.
-  Generation span_generation_ = 0;  // Of the key that has signed span_.
-  SequenceNumber inherited_end_;    // The last chunk of earlier epochs that the index names.
+  RecordId last_id_;                 // This term's newest record, or its epoch alone.
+  IndexRecord span_;                 // The newest one.
+  Generation span_generation_ = 0;   // Of the key that has signed span_.
+  SequenceNumber inherited_end_;     // The last chunk of earlier epochs that the index names.
+  std::uint32_t sealed_key_id_ = 0;  // These two are of the newest chunk.
+  MatchId sealed_match_;
   std::deque<SignedRecord> pending_spans_;
 };
 

@@ -11,6 +11,7 @@
 #include "roles/origin/track_publisher.h"
 #include "roles/origin/wall_clock_election.h"
 #include "wire/credentials.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -130,6 +131,20 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
            leadership_.has_joined_input() && log_.is_healthy(now_);
   }
   [[nodiscard]] bool is_active() const override { return leadership_.is_active(now_); }
+
+  [[nodiscard]] MatchTable get_committed_matches() const override {
+    std::map<std::string, std::uint32_t> serials;
+    for (const TrackConfig& track : config_.tracks) {
+      const IndexRecord* span = get_index().get_chain(track.id).find_newest_record();
+      const bool is_of_stream =
+          span != nullptr && span->match.stream_id == derive_stream_id(track.stream_name);
+      std::uint32_t& serial = serials.try_emplace(track.stream_name, UINT32_MAX).first->second;
+      serial = std::min(serial, is_of_stream ? span->match.serial : 0);
+    }
+    MatchTable matches;
+    for (const auto& [name, serial] : serials) matches.set_serial(name, serial);
+    return matches;
+  }
 
   void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) override {
     input_programs_[track_id] = numbers;
@@ -274,6 +289,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         stream->name == publisher->get_input().get_track().stream_name) {
       publisher->continue_match();
     }
+  }
+
+  // No earlier leader can publish anything during this term, so no viewer gets its further keys.
+  [[nodiscard]] bool is_fenced(SequenceNumber sequence) const {
+    return term_ && sequence.get_epoch() < term_->epoch;
   }
 
   void observe_key(TimePoint time, TrackId track_id, std::uint32_t key_id) {
@@ -531,7 +551,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         continue;
       }
       leadership_.observe_epoch(now, record->id.get_epoch());
-      observe_key(now, record->track_id, record->key_id);
+      if (state == RecordState::committed || !is_fenced(record->id))
+        observe_key(now, record->track_id, record->key_id);
       if (state == RecordState::committed)
         observe_publication(now, record->track_id, record->predecessor);
       log_.add_record(*record, state);
@@ -568,7 +589,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) override {
     const std::optional<TimePoint> origin_time = peers_.get_clocks().find_origin_time(header);
     leadership_.observe_epoch(now, header.sequence.get_epoch());
-    observe_key(now, header.track_id, header.key_id);
+    if (!is_fenced(header.sequence)) observe_key(now, header.track_id, header.key_id);
     if (origin_time && now - *origin_time < max_live_chunk_age) follow_match(header.track_id);
     const Duration wall_time = origin_time ? config_.get_wall_time(*origin_time) : 0us;
     log_.open_track(header.track_id).add_chunk(now, {header, wall_time, std::move(sealed_chunk)});
@@ -595,7 +616,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     observe_publication(now, poll.track_id, poll.latest_sequence);
     if (TrackPublisher* publisher = find_value(publishers_, poll.track_id)) {
       if (poll.timeline_cursor) publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
-      if (!poll.packager_token) publisher->observe_edge_sequence(poll.latest_sequence);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }

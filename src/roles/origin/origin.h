@@ -14,6 +14,7 @@
 #include "policy/capacity.h"
 #include "wire/cluster.h"
 #include "wire/coding/chunk.h"
+#include "wire/record_chain.h"
 
 namespace fogrelay::origin {
 
@@ -67,6 +68,9 @@ class OriginObserver {
   // leader publishes its predecessor's last chunks, so a chunk can be reported twice, by an origin
   // that did not seal it, and after its deadline.
   virtual void handle_published_chunk(TimePoint now, TrackId track_id, SequenceNumber sequence) = 0;
+  // Called when the leader has committed the newest record of `spans`, and with it the inherited
+  // ones.
+  virtual void handle_committed_spans(TimePoint /*now*/, const RecordChain& /*spans*/) {}
 };
 
 // is_ready(): the origin has caught up with the other origins, reaches one of them, and can store.
@@ -80,6 +84,8 @@ class Origin : public Node {
   // True while this origin leads and reaches a quorum. A lone origin becomes active within 1.5 s of
   // its start.
   [[nodiscard]] virtual bool is_active() const = 0;
+  // For each configured stream, the serial that is committed on all of its tracks.
+  [[nodiscard]] virtual MatchTable get_committed_matches() const = 0;
   // Tells the other origins which programs of a multiplex the ingest has chosen for the track.
   virtual void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) = 0;
   // The choice of the leader, if that is another origin and has one. Otherwise, unless this origin

@@ -135,10 +135,7 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
       input_.get_track().id, ChainKind::period);
   if (const IndexRecord* record = periods.find_newest_record(); record != nullptr && record->period)
     services_.timeline.inherit_period(*record->period);
-  const RecordChain& spans =
-      services_.chunk_log.get_index_log().get_index().get_chain(input_.get_track().id);
-  for (const auto& [id, span] : spans.get_records()) sealer_.observe_span(span);
-  if (const IndexRecord* span = log.find_last_span(settings_)) sealer_.observe_span(*span);
+  inherit_key(log.find_chunk(term_->predecessor));
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
@@ -151,6 +148,14 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                                   now - settings_.key_rotation_interval),
                          chain.front().chunk->header.key_id);
   }
+}
+
+void TrackPublisher::inherit_key(const LoggedChunk* last_chunk) {
+  IndexWriter& writer = term_->index_writer;
+  const IndexRecord* span =
+      last_chunk != nullptr ? writer.find_inherited_span(last_chunk->header) : nullptr;
+  sealer_.inherit_key(span);
+  if (span != nullptr) writer.add_sealed_chunk(span->match, span->key_id);
 }
 
 // LadderMonitor compares the renditions before their delays, so these must keep them aligned.
@@ -188,9 +193,10 @@ void TrackPublisher::end_term() {
 }
 
 void TrackPublisher::update_span() {
-  term_->index_writer.update_span(now_, term_->predecessor,
-                                  sealer_.get_current_match(input_.get_track().id),
-                                  sealer_.get_key_id(), edge_sequence_);
+  IndexWriter& writer = term_->index_writer;
+  writer.update_span(now_, term_->predecessor,
+                     writer.get_current_match(input_.get_track().stream_name),
+                     sealer_.get_key_id());
 }
 
 void TrackPublisher::store_draft(const ChunkDraft& draft) {
@@ -202,7 +208,9 @@ void TrackPublisher::store_draft(const ChunkDraft& draft) {
                                .track_id = track.id,
                                .media_time = draft.media_time},
                     .wall_time = services_.config.get_wall_time(draft.first_byte_time)};
-  chunk.sealed_chunk = sealer_.seal_draft(now_, draft, chunk.header);
+  const MatchId match = term_->index_writer.get_current_match(input_.get_track().stream_name);
+  chunk.sealed_chunk = sealer_.seal_draft(now_, draft, match, chunk.header);
+  term_->index_writer.add_sealed_chunk(match, chunk.header.key_id);
   update_span();
   term_->predecessor = draft.sequence;
   if (services_.observer != nullptr) {
@@ -269,6 +277,10 @@ std::vector<const LoggedChunk*> TrackPublisher::publish_chunks(TimePoint now) {
       }
       std::ranges::for_each(std::exchange(term_->inherited_sequences, {}), publish_chunk);
       writer.commit_span(now);
+      if (services_.observer != nullptr) {
+        services_.observer->handle_committed_spans(
+            now, services_.chunk_log.get_index_log().get_index().get_chain(input_.get_track().id));
+      }
     } else if (!term_->queue.empty() && is_committed(term_->queue.front().sequence)) {
       publish_chunk(term_->queue.front().sequence);
       writer.add_publication(term_->queue.front().sequence);

@@ -43,16 +43,10 @@ class TrackPublisher final : private InputListener {
   std::vector<const LoggedChunk*> publish_chunks(TimePoint now);
   // Another origin has published `sequence`.
   void observe_publication(SequenceNumber sequence);
-  // An edge has reported `sequence` as its latest chunk.
-  void observe_edge_sequence(SequenceNumber sequence) {
-    edge_sequence_ = std::max(edge_sequence_, sequence);
-  }
   void observe_key(TimePoint time, std::uint32_t key_id) { sealer_.observe_key(time, key_id); }
   // Call once, after the log has been recovered. See ChunkSealer::resume_span.
   void resume_key(TimePoint now);
-  void continue_match() {
-    if (!term_) sealer_.continue_match(input_.get_track().id);
-  }
+  void continue_match() { sealer_.continue_match(); }
 
   // True if this origin has enough input to locate the newest published chunk in it.
   [[nodiscard]] bool can_continue_chain(TimePoint now);
@@ -93,6 +87,7 @@ class TrackPublisher final : private InputListener {
   [[nodiscard]] TimePoint get_chunker_timeout() const;
   // The next chunk follows term_->predecessor.
   void update_span();
+  void inherit_key(const LoggedChunk* last_chunk);
   void store_draft(const ChunkDraft& draft);
   [[nodiscard]] bool is_durable_on_quorum(SequenceNumber sequence) const;
   [[nodiscard]] bool is_playable(TimePoint now, const ChunkHeader& header) const;
@@ -103,7 +98,6 @@ class TrackPublisher final : private InputListener {
   ChunkSealer sealer_;
   Chunker::DraftHandler draft_handler_ = [this](const ChunkDraft& draft) { store_draft(draft); };
   std::optional<Term> term_;
-  SequenceNumber edge_sequence_;
   TimePoint now_;
 };
 

@@ -14,6 +14,8 @@ void collect_delivery_metrics(const Timeline& timeline, const FogSources& fog,
                             {{"evidence", std::string{skip_evidence_names.at(index)}}},
                             static_cast<double>(counters.evidence_counts.at(index)));
   }
+  sink.add_count("player_unlogged_gaps_total", "Gaps whose skips the log had no room to keep open.",
+                 counters.dropped_range_count);
   sink.add_count("player_corrupt_chunks_total", "Failed verifications.", assembly.corrupt_count);
   sink.add_count("player_fog_bytes_total", "Played bytes from fog nodes.", counters.fog_byte_count);
   sink.add_count("player_edge_bytes_total", "Played bytes from edges.", counters.edge_byte_count);

@@ -1,4 +1,4 @@
-// Decides whether a session's match has ended, and at which chunk. See journal/match-end.md.
+// Decides whether a session's match has ended, and at which chunk. See journal/match-authority.md.
 #pragma once
 
 #include "roles/player/edges/edge_client.h"
@@ -15,26 +15,23 @@ class MatchEnd {
   void handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
   // Returns true once the match has ended, and each of its known chunks is played or logged.
   [[nodiscard]] bool run_tick(TimePoint now);
-  // True if the record did not follow the report in time. Only edges can then have further chunks.
-  [[nodiscard]] bool is_record_overdue(TimePoint now) const {
-    return report_time_ && record_time_.value_or(now) - *report_time_ >= settings_.playout_deadline;
-  }
 
  private:
+  [[nodiscard]] bool was_admitted() const {
+    return client_.get_lease().is_active() || client_.get_lease().has_ended();
+  }
   // The index's record of the end of the player's match, or nullptr.
   [[nodiscard]] const IndexRecord* find_end_record() const;
-  // True if the edges may yet receive a record that names further chunks of the match.
-  [[nodiscard]] bool expects_record(TimePoint now) const;
-  // Reports are unsigned, so one edge alone cannot end a match that has no record of its end.
-  [[nodiscard]] bool is_report_confirmed(TimePoint now) const;
+  // True if a signed span has a later serial than `match`, or the signed catalog no longer gives
+  // the player's track or any other to its stream.
+  [[nodiscard]] bool has_signed_end(const MatchId& match) const;
+  // True if each usable edge has recently reported a break.
+  [[nodiscard]] bool is_break_reported(TimePoint now) const;
 
   const Settings& settings_;
   Timeline& timeline_;
   EdgeClient& client_;
-  std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
-  std::optional<TimePoint> record_time_;  // When the index first had the end.
-  // Since when all reports have come from edges that reach an origin.
-  TimePoint origin_contact_time_ = infinite_future;
+  std::optional<TimePoint> end_time_;  // When has_signed_end first held.
 };
 
 }  // namespace fogrelay::player

@@ -21,6 +21,7 @@ constexpr Duration reconnect_timeout = 2s;
 constexpr double index_query_backoff_ratio = 1.0 / 30;
 constexpr Duration min_index_query_interval = 2s;
 constexpr Duration max_index_query_interval = 1min;
+constexpr Duration cutoff_query_interval = 500ms;
 
 class MatchFollower final : public Player, PlayerOutput {
  public:
@@ -33,19 +34,21 @@ class MatchFollower final : public Player, PlayerOutput {
         session_(create_session_(config_, {*this, log_}, now)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    log_.advance_time(now);
     if (!restart_time_ || has_packet_type(datagram, PacketType::index_reply))
       session_->handle_datagram(now, source, datagram);
   }
 
   void handle_timeout(TimePoint now) override {
+    log_.advance_time(now);
     if (has_new_account_) try_change_account(now);
-    log_.expire_overlap(now);
     query_index(now);
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
     if (std::exchange(is_session_obsolete_, false)) return end_session(now);
-    if (session_->is_outside_rollout()) return leave_rollout(now);
+    if (std::exchange(is_rejoin_denied_, false) || session_->is_outside_rollout())
+      return replace_suspended_session(now);
     // A session that has just been denied has no further timeout.
     if (has_new_account_) try_change_account(now);
   }
@@ -57,12 +60,14 @@ class MatchFollower final : public Player, PlayerOutput {
     if (has_new_account_ && (restart_time_ || !reconnect_deadline_)) return TimePoint{};
     const TimePoint timeout = restart_time_.value_or(
         std::min(session_->get_next_timeout(), reconnect_deadline_.value_or(infinite_future)));
-    return needs_index_queries() ? std::min(timeout, index_query_time_) : timeout;
+    return std::min({timeout, log_.get_next_timeout(),
+                     needs_index_queries() ? index_query_time_ : infinite_future});
   }
   [[nodiscard]] bool can_defer_input() const override {
     return !restart_time_ && session_->can_defer_input();
   }
   void shut_down(TimePoint now) override {
+    log_.advance_time(now);
     if (!restart_time_) session_->shut_down(now);
   }
   [[nodiscard]] bool is_ready() const override { return log_.has_played(); }
@@ -94,7 +99,7 @@ class MatchFollower final : public Player, PlayerOutput {
 
  private:
   [[nodiscard]] bool needs_index_queries() const {
-    return log_.has_open_range() && session_->needs_index_queries();
+    return (log_.has_open_range() || log_.awaits_cutoff()) && session_->needs_index_queries();
   }
 
   void query_index(TimePoint now) {
@@ -104,6 +109,7 @@ class MatchFollower final : public Player, PlayerOutput {
     index_query_time_ =
         now + std::clamp(scale_duration(now - *first_index_query_time_, index_query_backoff_ratio),
                          min_index_query_interval, max_index_query_interval);
+    if (log_.awaits_cutoff()) index_query_time_ = now + cutoff_query_interval;
     session_->send_index_queries(now);
   }
 
@@ -114,14 +120,22 @@ class MatchFollower final : public Player, PlayerOutput {
     reconnect_deadline_.reset();
     if (!restart_time_) end_session(now);
     previous_lease_.clear();
+    repeated_denial_.clear();
     restart_time_ = now;
   }
 
-  // No chunk is due until the next session is admitted. It waits, and so learns the overflow URL.
-  void leave_rollout(TimePoint now) {
+  // The next session is a first join, which logs nothing until it is admitted. Outside the rollout
+  // it waits, and so learns the overflow URL.
+  void replace_suspended_session(TimePoint now) {
     end_session(now);
-    log_.clear_position();
+    suspend_log();
     restart_time_ = now;
+  }
+
+  void suspend_log() {
+    Random random{derive_key(config_.random_seed, "index query")};
+    log_.suspend_log(random.generate_integer() | 1U);
+    index_query_time_ = {};
   }
 
   void start_session(TimePoint now) {
@@ -153,7 +167,14 @@ class MatchFollower final : public Player, PlayerOutput {
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     using enum PlayerNotice;
     if (has_new_account_ && notice == access_denied) return;  // It concerns the previous account.
-    if (notice == access_denied) log_.clear_position();
+    if (notice == access_denied) {
+      suspend_log();
+      is_rejoin_denied_ = session_->is_rejoining();
+      // The session that replaces a denied one is denied again.
+      if (std::exchange(repeated_denial_, is_rejoin_denied_ ? detail : "") == detail) return;
+    } else if (notice == waiting || notice == admitted) {
+      repeated_denial_.clear();
+    }
     // Servers may be stopped between matches, which interrupts nothing.
     if (has_ended_ &&
         (notice == ended || notice == servers_unreachable || notice == servers_reachable))
@@ -165,13 +186,15 @@ class MatchFollower final : public Player, PlayerOutput {
 
   PlayerConfig config_;
   PlayerOutput& output_;
-  PlaybackLog log_{output_};
+  PlaybackLog log_{output_, config_.cluster->settings.playout_deadline};
   SessionFactory create_session_;
   std::optional<std::uint64_t> account_;  // From hash_token_subject.
   bool has_new_account_ = false;
   std::optional<TimePoint> reconnect_deadline_;  // For the session of the previous account.
   bool has_ended_ = false;                       // As last reported.
   bool is_session_obsolete_ = false;
+  bool is_rejoin_denied_ = false;
+  std::string repeated_denial_;  // The detail of the notice that has set is_rejoin_denied_.
   Bytes previous_lease_;
   std::optional<TimePoint> restart_time_;            // Set while session_ is shut down.
   std::optional<TimePoint> first_index_query_time_;  // Since the log last had no open range.

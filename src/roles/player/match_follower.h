@@ -13,7 +13,9 @@ class Session : public Player {
   [[nodiscard]] virtual Bytes get_lease() const = 0;
   // True if the home edge may have closed the channel that would carry the session's last counts.
   [[nodiscard]] virtual bool is_channel_stale(TimePoint /*now*/) const { return false; }
-  // True once the home edge has asked the player to leave, because of `set-rollout`.
+  // True from the end of a lease after an absence until the next admission.
+  [[nodiscard]] virtual bool is_rejoining() const { return false; }
+  // True once an edge has asked the player to leave, because of `set-rollout`.
   [[nodiscard]] virtual bool is_outside_rollout() const { return false; }
   // True if an edge sends no index records on a channel, after a denial or after shut_down.
   [[nodiscard]] virtual bool needs_index_queries() const { return false; }

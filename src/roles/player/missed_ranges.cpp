@@ -7,21 +7,6 @@ namespace fogrelay::player {
 namespace {
 
 constexpr std::size_t max_range_count = 1024;  // It exceeds the chunks of a grace period.
-// About a minute. An outage that hides a short break from the leader ends sooner.
-constexpr std::uint64_t max_late_chunk_count = 1024;
-
-// A leader that has missed `end-match` has published the break, which may last for days, as a part
-// of the match.
-bool has_plausible_match_end(const StreamIndex& index, const MissedRange& range,
-                             const RangeResolution& resolution) {
-  std::uint64_t chunk_count = 0;
-  for (const ChunkRange& chunks : resolution.ranges)
-    chunk_count += chunks.last.value + 1 - chunks.first.value;
-  const IndexRecord* record = index.find_match_end(range.track_id, range.match, range.first);
-  return record != nullptr &&
-         (record->match.serial == range.match.serial + 1 || chunk_count <= max_late_chunk_count ||
-          record->first_sequence.get_epoch() != record->predecessor.get_epoch());
-}
 
 RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
                               const MissedRange& range) {
@@ -33,7 +18,7 @@ RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
          index.find_match_end(range.track_id, range.match, range.first) == nullptr)) {
       return {.open_sequence = range.first};
     }
-    return has_plausible_match_end(index, range, result) ? result : RangeResolution{};
+    return result;
   }
   if (result.open_sequence && range.track_id == bound.track_id && range.match == bound.match) {
     const SequenceNumber first =
@@ -44,21 +29,45 @@ RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
   return result;
 }
 
+bool are_adjacent(const MissedRange& first, const MissedRange& second) {
+  return first.end == second.first && first.end.get_epoch() == second.end.get_epoch() &&
+         first.track_id == second.track_id && first.match == second.match && !first.is_indexed &&
+         !first.awaits_match_end;
+}
+
+void extend_range(MissedRange& first, const MissedRange& second) {
+  first.end = second.end;
+  first.max_deadline = std::max(first.max_deadline, second.max_deadline);
+}
+
 }  // namespace
 
-void MissedRanges::add_range(const MissedRange& range) {
-  if (range.first >= range.end) return;
-  if (!ranges_.empty()) {
-    MissedRange& last = ranges_.back();
-    if (last.end == range.first && last.end.get_epoch() == range.end.get_epoch() &&
-        last.track_id == range.track_id && last.match == range.match && last.cause == range.cause &&
-        !last.is_indexed && !last.awaits_match_end) {
-      last.end = range.end;
-      return;
+std::optional<MissedRange> MissedRanges::add_range(const MissedRange& range) {
+  if (range.first >= range.end) return std::nullopt;
+  if (!ranges_.empty() && are_adjacent(ranges_.back(), range) &&
+      (ranges_.back().cause == range.cause || ranges_.size() >= max_range_count)) {
+    extend_range(ranges_.back(), range);
+    return std::nullopt;
+  }
+  ranges_.push_back(range);
+  if (ranges_.size() <= max_range_count) return std::nullopt;
+  auto dropped = std::ranges::find(ranges_, true, &MissedRange::is_indexed);
+  std::optional<MissedRange> open_range;
+  if (dropped == ranges_.end()) {
+    dropped = ranges_.begin();
+    open_range = *dropped;
+  }
+  ranges_.erase(dropped);
+  return open_range;
+}
+
+void MissedRanges::limit_deadlines(TrackId track_id, SequenceNumber sequence, TimePoint deadline) {
+  for (std::vector<MissedRange>* ranges : {&ranges_, &found_chunks_}) {
+    for (MissedRange& range : *ranges) {
+      if (range.track_id == track_id && range.end <= sequence.get_next())
+        range.max_deadline = std::min(range.max_deadline, deadline);
     }
   }
-  while (ranges_.size() >= max_range_count) ranges_.erase(ranges_.begin());
-  ranges_.push_back(range);
 }
 
 void MissedRanges::limit_ranges(TrackId track_id, SequenceNumber sequence) {
@@ -68,9 +77,7 @@ void MissedRanges::limit_ranges(TrackId track_id, SequenceNumber sequence) {
   }
 }
 
-std::vector<MissedRange> MissedRanges::take_chunks(const StreamIndex& index,
-                                                   const MatchBound& bound) {
-  std::vector<MissedRange> chunk_ranges;
+void MissedRanges::resolve_ranges(const StreamIndex& index, const MatchBound& bound) {
   for (const MissedRange& range : std::exchange(ranges_, {})) {
     const RangeResolution resolution = resolve_range(index, bound, range);
     MissedRange part = range;
@@ -83,24 +90,43 @@ std::vector<MissedRange> MissedRanges::take_chunks(const StreamIndex& index,
     for (const ChunkRange& chunks : resolution.ranges) {
       keep_part(chunks.first);
       part.first = chunks.last.get_next();
-      chunk_ranges.push_back({range.track_id, range.match, chunks.first, part.first, range.cause});
+      found_chunks_.push_back(range);
+      found_chunks_.back().first = chunks.first;
+      found_chunks_.back().end = part.first;
     }
     keep_part(range.end);
   }
-  return chunk_ranges;
 }
 
-std::optional<MissedRange> MissedRanges::take_named_chunks(const MatchBound& bound) {
+void MissedRanges::add_named_chunk(const MatchBound& bound) {
   const auto range = std::ranges::find_if(ranges_, [&](const MissedRange& candidate) {
     return candidate.track_id == bound.track_id && candidate.match == bound.match &&
            !candidate.awaits_match_end && candidate.first <= bound.sequence &&
            candidate.first.get_epoch() == bound.sequence.get_epoch() &&
            bound.sequence.get_epoch() < candidate.end.get_epoch();
   });
-  if (range == ranges_.end()) return std::nullopt;
-  MissedRange chunks = *range;
-  range->first = chunks.end = bound.sequence.get_next();
-  return chunks;
+  if (range == ranges_.end()) return;
+  found_chunks_.push_back(*range);
+  range->first = found_chunks_.back().end = bound.sequence.get_next();
+}
+
+void MissedRanges::add_expired_chunk(TrackId track_id, SequenceNumber sequence) {
+  SequenceNumber& expired_sequence = expired_sequences_[track_id];
+  expired_sequence = std::max(expired_sequence, sequence);
+}
+
+std::vector<MissedRange> MissedRanges::take_overdue_chunks(TimePoint now) {
+  std::vector<MissedRange> overdue_chunks;
+  for (MissedRange range : std::exchange(found_chunks_, {})) {
+    const SequenceNumber end =
+        now >= range.max_deadline
+            ? range.end
+            : std::clamp(expired_sequences_[range.track_id].get_next(), range.first, range.end);
+    if (range.first < end) overdue_chunks.emplace_back(range).end = end;
+    range.first = end;
+    if (end < range.end) found_chunks_.push_back(range);
+  }
+  return overdue_chunks;
 }
 
 const MissedRange* MissedRanges::find_open_range() const {

@@ -10,7 +10,8 @@ namespace {
 // reset.
 constexpr Duration max_overlap = 10s;
 
-constexpr Duration skip_hold_timeout = 300ms;
+// Over an hour. It bounds the effect of a forged reply from a node on the path.
+constexpr std::uint32_t max_cutoff_chunk_count = 100'000;
 
 // `time` minus `reference` in the 31 bits of a switch point.
 Duration subtract_media_times(MediaTime time, MediaTime reference) {
@@ -18,6 +19,19 @@ Duration subtract_media_times(MediaTime time, MediaTime reference) {
 }
 
 }  // namespace
+
+void PlaybackLog::advance_time(TimePoint now) {
+  now_ = std::max(now_, now);
+  if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
+  if (has_early_skips()) log_overdue_chunks();
+}
+
+TimePoint PlaybackLog::get_next_timeout() const {
+  TimePoint timeout = infinite_future;
+  for (const MissedRange& range : missed_.get_found_chunks())
+    timeout = std::min(timeout, range.max_deadline);
+  return timeout;
+}
 
 void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header,
                              PlayedChunk chunk) {
@@ -28,6 +42,8 @@ void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header
   }
   if (needs_keyframe_ && !chunk.random_access_offset) return;
   advance_position(chunk.sequence);
+  played_deadline_ = get_max_deadline() - chunk.delay;
+  missed_.limit_deadlines(track_id_, chunk.sequence, played_deadline_ + stream.get_clock_error());
   resolve_ranges(stream);
   is_closed_ |= !output_.accepts_chunks();
   if (is_closed_) return;
@@ -57,6 +73,7 @@ void PlaybackLog::skip_chunk(const StreamInfo& stream, SequenceNumber sequence, 
   if (is_repeated(sequence)) return;
   advance_position(sequence);
   add_range(sequence, position_, cause);
+  missed_.add_expired_chunk(track_id_, sequence);
   resolve_ranges(stream);
   const std::vector<MissedRange>& ranges = missed_.get_ranges();
   if (!ranges.empty() && ranges.back().end == position_) emit_gap(ranges.back().first);
@@ -76,6 +93,7 @@ void PlaybackLog::pass_range(const StreamInfo& stream, SequenceNumber first, Seq
     if (position_ < end) first = position_;
     position_ = end;
   } else {
+    missed_.limit_ranges(track_id_, first);
     late_end_ = std::min(late_end_, first);
   }
   add_range(first, end);
@@ -83,32 +101,16 @@ void PlaybackLog::pass_range(const StreamInfo& stream, SequenceNumber first, Seq
 }
 
 void PlaybackLog::resolve_ranges(const StreamInfo& stream) {
-  if (!has_open_range()) return;
+  if (!has_open_range() && !has_early_skips()) return;
+  missed_.add_expired_chunk(stream.get_track_id(), stream.get_expired_sequence());
   bound_ = {stream.get_track_id(), match_.value_or(MatchId{}), stream.get_match_sequence()};
   index_.add_chunk(bound_.track_id, stream.get_verified_sequence(), stream.get_verified_key_id());
   log_missed_chunks();
 }
 
-void PlaybackLog::expire_hold(TimePoint now, const StreamInfo& stream) {
-  if (now >= hold_end_time_) release_held_skips(stream);
-  const bool has_held_skip = std::ranges::any_of(
-      missed_.get_ranges(),
-      [](const MissedRange& range) { return !range.is_indexed && range.end.get_index() > 0; });
-  hold_end_time_ =
-      has_held_skip ? std::min(hold_end_time_, now + skip_hold_timeout) : infinite_future;
-}
-
-void PlaybackLog::release_held_skips(const StreamInfo& stream) {
-  if (!has_open_range() || stream.get_track_id() != track_id_ || !position_.is_set()) return;
-  if (stream.has_keyless_chunk()) return;
-  bound_ = {track_id_, match_.value_or(MatchId{}), {position_.value - 1}};
-  log_missed_chunks();
-}
-
 void PlaybackLog::add_named_chunk(TrackId track_id, SequenceNumber sequence) {
-  if (const auto range =
-          missed_.take_named_chunks({track_id, match_.value_or(MatchId{}), sequence}))
-    emit_skips(*range);
+  missed_.add_named_chunk({track_id, match_.value_or(MatchId{}), sequence});
+  log_overdue_chunks();
 }
 
 void PlaybackLog::set_rendition(const RenditionChange& rendition) {
@@ -124,6 +126,15 @@ std::vector<IndexRequest> PlaybackLog::make_index_requests(TrackId track_id,
                                                            SequenceNumber position) const {
   return complete_index_requests(
       {{.track_id = track_id, .position = position.is_set() ? position : live_position}});
+}
+
+std::vector<IndexRequest> PlaybackLog::make_open_range_requests() const {
+  if (!awaits_cutoff()) return complete_index_requests({});
+  std::vector<IndexRequest> requests =
+      make_index_requests(cutoff_->position.track_id, cutoff_->position.sequence);
+  requests.front().query_nonce = cutoff_->nonce;
+  requests.front().expiry_age = now_ - cutoff_->time;
+  return requests;
 }
 
 std::vector<IndexRequest> PlaybackLog::complete_index_requests(
@@ -147,16 +158,22 @@ std::vector<IndexRequest> PlaybackLog::complete_index_requests(
 
 void PlaybackLog::start_match(const MatchId& match) {
   if (match_ && !match_->covers_match(match)) end_match();
+  is_between_matches_ = false;
   match_ = match;
 }
 
 void PlaybackLog::end_match() {
+  is_between_matches_ = true;
+  suspended_position_ = {};
   if (position_.is_set()) {
-    missed_.add_range({.track_id = track_id_,
-                       .match = match_.value_or(MatchId{}),
-                       .first = position_,
-                       .end = unbounded_end,
-                       .awaits_match_end = true});
+    // A session ends its own match only after the deadline of its last chunk.
+    const TimePoint max_deadline = is_position_inherited_ ? get_max_deadline() : infinite_past;
+    add_range({.track_id = track_id_,
+               .match = match_.value_or(MatchId{}),
+               .first = position_,
+               .end = unbounded_end,
+               .awaits_match_end = true,
+               .max_deadline = max_deadline});
     const RangeResolution resolution = find_chunks(track_id_, position_);
     if (resolution.open_sequence || resolution.has_unknown_chunks) emit_gap(position_);
   }
@@ -174,13 +191,47 @@ void PlaybackLog::end_session(TimePoint overlap_end_time) {
   can_switch_ = is_in_gap_ = false;
 }
 
-void PlaybackLog::expire_overlap(TimePoint now) {
-  if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
+void PlaybackLog::suspend_log(std::uint64_t nonce) {
+  const SequenceNumber position = position_.is_set() ? position_ : gap_sequence_;
+  if (!position.is_set()) return;
+  if (now_ >= played_deadline_) {
+    cutoff_ = {.position = {track_id_, position},
+               .match = match_.value_or(MatchId{}),
+               .nonce = nonce,
+               .time = now_};
+  }
+  if (has_played()) suspended_position_ = position;
+  is_in_gap_ = false;
+  clear_position();
+}
+
+void PlaybackLog::resolve_cutoff(const IndexUpdate& update, std::span<const Key256> origin_keys) {
+  if (!cutoff_ || update.query_nonce != cutoff_->nonce) return;
+  auto& [track_id, first] = cutoff_->position;
+  const SequenceNumber last = update.checkpoint.sequence;
+  if (update.track_id != track_id || !last.is_set()) return;
+  const std::uint32_t first_index = last.get_epoch() == first.get_epoch() ? first.get_index() : 0;
+  if (last >= first && last.get_index() - first_index > max_cutoff_chunk_count) return;
+  cutoff_->is_answered = true;
+  if (last >= first) {
+    add_range(
+        {.track_id = track_id, .match = cutoff_->match, .first = first, .end = last.get_next()});
+    first = last.get_next();
+    released_sequences_[track_id] = std::max(released_sequences_[track_id], last);
+    resume_sequences_[track_id] = std::max(resume_sequences_[track_id], last);
+  }
+  update_index(update, origin_keys);
+}
+
+void PlaybackLog::start_track(const StreamInfo& stream, SequenceNumber sequence) {
+  if (stream.get_track_id() == track_id_) return;
+  select_track(stream.get_track_id());
+  late_end_ = position_ = sequence;
 }
 
 void PlaybackLog::clear_position() {
   has_discontinuity_ |= std::exchange(is_position_inherited_, false);
-  position_ = {};
+  position_ = gap_sequence_ = {};
   left_position_.reset();
   late_end_ = unbounded_end;
 }
@@ -195,11 +246,8 @@ bool PlaybackLog::has_played_media(const ChunkHeader& header) const {
 }
 
 bool PlaybackLog::precedes_match(TrackId track_id, SequenceNumber sequence) const {
-  const RecordChain& chain = index_.get_chain(track_id);
-  const IndexRecord* span = chain.find_record(sequence);
-  // A leader that has missed `start-match` puts the whole match into the break.
-  return span != nullptr && match_ && span->match.serial < match_->serial &&
-         chain.find_newest_record()->match.serial >= match_->serial;
+  const IndexRecord* span = index_.get_chain(track_id).find_record(sequence);
+  return span != nullptr && match_ && span->match.serial < match_->serial;
 }
 
 void PlaybackLog::select_track(TrackId track_id) {
@@ -237,6 +285,10 @@ bool PlaybackLog::is_repeated(SequenceNumber sequence) const {
 
 void PlaybackLog::advance_position(SequenceNumber sequence) {
   if (!position_.is_set()) {
+    cutoff_.reset();
+    if (const SequenceNumber first = std::exchange(suspended_position_, {});
+        first.is_set() && first != sequence)
+      emit_gap(first);
     missed_.limit_ranges(track_id_, sequence);
     late_end_ = std::min(late_end_, sequence);
   } else if (position_ != sequence) {
@@ -251,11 +303,28 @@ void PlaybackLog::advance_position(SequenceNumber sequence) {
 }
 
 void PlaybackLog::add_range(SequenceNumber first, SequenceNumber end, SkipCause cause) {
-  missed_.add_range({track_id_, match_.value_or(MatchId{}), first, end, cause});
+  add_range({.track_id = track_id_,
+             .match = match_.value_or(MatchId{}),
+             .first = first,
+             .end = end,
+             .cause = cause,
+             .max_deadline = get_max_deadline()});
+}
+
+void PlaybackLog::add_range(const MissedRange& range) {
+  const std::optional<MissedRange> dropped_range = missed_.add_range(range);
+  if (!dropped_range) return;
+  ++counters_.dropped_range_count;
+  output_.report_notice(PlayerNotice::gap, std::to_string(dropped_range->first.value));
 }
 
 void PlaybackLog::log_missed_chunks() {
-  for (const MissedRange& range : missed_.take_chunks(index_, bound_)) emit_skips(range);
+  missed_.resolve_ranges(index_, bound_);
+  log_overdue_chunks();
+}
+
+void PlaybackLog::log_overdue_chunks() {
+  for (const MissedRange& range : missed_.take_overdue_chunks(now_)) emit_skips(range);
 }
 
 void PlaybackLog::emit_skips(const MissedRange& range) {
@@ -280,6 +349,7 @@ void PlaybackLog::emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause
 
 void PlaybackLog::emit_gap(SequenceNumber first_sequence) {
   if (std::exchange(is_in_gap_, true)) return;
+  gap_sequence_ = first_sequence;
   output_.report_notice(PlayerNotice::gap, std::to_string(first_sequence.value));
 }
 

@@ -7,6 +7,7 @@
 #include "roles/player/chunks/stream_info.h"
 #include "roles/player/missed_ranges.h"
 #include "roles/player/playback_reporter.h"
+#include "wire/index_query.h"
 
 namespace fogrelay::player {
 
@@ -16,17 +17,27 @@ struct PlaybackCounters {
   std::uint64_t skipped_count = 0;
   std::uint64_t fog_byte_count = 0;
   std::uint64_t edge_byte_count = 0;
-  SwitchReason switch_reason{};  // Of the last rendition.
+  std::uint64_t refused_skip_count = 0;
+  std::uint64_t corrupt_skip_count = 0;
+  std::uint64_t dropped_range_count = 0;  // Each leaves a gap without its skips.
+  SwitchReason switch_reason{};           // Of the last rendition.
   std::array<std::uint64_t, skip_evidence_names.size()> evidence_counts{};  // By SkipEvidence.
 };
 
 // The log outlives sessions and subscriptions, and has one position. It logs a skip only for a
 // sequence number that is known to be a chunk of the match, and keeps the others as missed ranges
-// until the stream index decides. Each `stream` parameter identifies the track of the event.
+// until the stream index decides. It logs none before its deadline. Each `stream` parameter
+// identifies the track of the event.
 class PlaybackLog {
  public:
   // `output` must outlive *this.
-  explicit PlaybackLog(PlayerOutput& output) : output_(output) {}
+  PlaybackLog(PlayerOutput& output, Duration playout_deadline)
+      : output_(output), playout_deadline_(playout_deadline) {}
+
+  // Logs the skips that have become due. Call it before the other methods at each new time.
+  void advance_time(TimePoint now);
+  // When advance_time next has an effect.
+  [[nodiscard]] TimePoint get_next_timeout() const;
 
   // Both ignore a chunk that an earlier session has released.
   void play_chunk(const StreamInfo& stream, const ChunkHeader& header, PlayedChunk chunk);
@@ -37,11 +48,6 @@ class PlaybackLog {
   void pass_range(const StreamInfo& stream, SequenceNumber first, SequenceNumber end);
   // Logs the missed chunks that `stream` or the index shows to be in their match.
   void resolve_ranges(const StreamInfo& stream);
-  // A skip is held while its chunk may follow the end of the match. If neither an edge nor a fog
-  // node says so within a timeout, this calls release_held_skips.
-  void expire_hold(TimePoint now, const StreamInfo& stream);
-  // Logs the held skips, unless a verified chunk of `stream` suggests the end of the match.
-  void release_held_skips(const StreamInfo& stream);
   // Call with each latest chunk that an edge names. It may be of an epoch that the player has left.
   void add_named_chunk(TrackId track_id, SequenceNumber sequence);
   // The output receives `rendition` before the next play, skip or gap of its track.
@@ -54,9 +60,7 @@ class PlaybackLog {
   [[nodiscard]] std::vector<IndexRequest> make_index_requests(TrackId track_id,
                                                               SequenceNumber position) const;
   // One request for each track with an open range.
-  [[nodiscard]] std::vector<IndexRequest> make_open_range_requests() const {
-    return complete_index_requests({});
-  }
+  [[nodiscard]] std::vector<IndexRequest> make_open_range_requests() const;
 
   // Call at each admission. It ends an earlier match.
   void start_match(const MatchId& match);
@@ -64,10 +68,15 @@ class PlaybackLog {
   void end_match();
   // The next session may repeat chunks until `overlap_end_time`.
   void end_session(TimePoint overlap_end_time);
-  void expire_overlap(TimePoint now);
   void reset_counters() { counters_ = {}; }
-  // No chunk is due until the next play or skip, because the match has ended or access is denied.
-  void clear_position();
+  // No chunk is due from now until the next play or skip, because access is denied or the viewer
+  // uses the CDN. If earlier chunks may be overdue, make_open_range_requests asks for them with
+  // `nonce`.
+  void suspend_log(std::uint64_t nonce);
+  // Like update_index, for the reply to that request.
+  void resolve_cutoff(const IndexUpdate& update, std::span<const Key256> origin_keys);
+  // Moves the position to `sequence`, unless the track of `stream` already has it.
+  void start_track(const StreamInfo& stream, SequenceNumber sequence);
 
   // True if the previous session has played, in another rendition, the start of that chunk.
   [[nodiscard]] bool has_played_media(const ChunkHeader& header) const;
@@ -84,7 +93,16 @@ class PlaybackLog {
   [[nodiscard]] bool is_in_gap(TrackId track_id) const {
     return track_id == track_id_ && is_in_gap_;
   }
+  [[nodiscard]] bool has_position() const { return position_.is_set(); }
+  [[nodiscard]] bool is_between_matches() const { return is_between_matches_; }
+  // True from suspend_log until an edge has named the last overdue chunk, or it is too late for
+  // that.
+  [[nodiscard]] bool awaits_cutoff() const {
+    return cutoff_ && !cutoff_->is_answered && now_ - cutoff_->time < max_expiry_age;
+  }
   [[nodiscard]] bool has_open_range() const { return missed_.find_open_range() != nullptr; }
+  // True while missed chunks wait for their deadlines.
+  [[nodiscard]] bool has_early_skips() const { return !missed_.get_found_chunks().empty(); }
   [[nodiscard]] bool has_played() const { return played_track_id_.has_value(); }
   [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
   [[nodiscard]] PlaybackReporter& get_reporter() { return reporter_; }
@@ -98,18 +116,34 @@ class PlaybackLog {
     SequenceNumber sequence;
   };
 
+  // The chunks from `position` on were due when the log was suspended, if they had expired.
+  struct Cutoff {
+    TrackPosition position;
+    MatchId match;
+    std::uint64_t nonce = 0;
+    TimePoint time;
+    bool is_answered = false;
+  };
+
   void select_track(TrackId track_id);
   [[nodiscard]] bool is_repeated(SequenceNumber sequence) const;
   // Accounts for the sequence numbers between position_ and `sequence`, which no session has
   // released.
   void advance_position(SequenceNumber sequence);
+  // The deadline of every chunk that exists by now has passed at this time.
+  [[nodiscard]] TimePoint get_max_deadline() const { return now_ + playout_deadline_; }
+  void clear_position();
   void add_range(SequenceNumber first, SequenceNumber end, SkipCause cause = {});
+  void add_range(const MissedRange& range);
   void log_missed_chunks();
+  void log_overdue_chunks();
   void emit_skips(const MissedRange& range);
   void emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause cause);
   void emit_gap(SequenceNumber first_sequence);
 
   PlayerOutput& output_;
+  Duration playout_deadline_;
+  TimePoint now_;
   PlaybackCounters counters_;
   PlaybackReporter reporter_;
   std::map<TrackId, RenditionChange> pending_renditions_;
@@ -117,12 +151,15 @@ class PlaybackLog {
   StreamIndex index_;
   MissedRanges missed_;
   MatchBound bound_;
-  TimePoint hold_end_time_ = infinite_future;
 
   TrackId track_id_;  // Of the latest event, and of the members of this group.
   bool can_switch_ = false;
   SequenceNumber position_;  // The next due chunk.
+  // No later chunk than the last played one is due before this time.
+  TimePoint played_deadline_ = infinite_past;
   bool is_in_gap_ = false;
+  SequenceNumber
+      gap_sequence_;  // The first of the latest gap, for a player that has released nothing.
   // The skip of an earlier chunk is late: it precedes a played chunk or the present subscription.
   SequenceNumber late_end_ = unbounded_end;
 
@@ -135,6 +172,10 @@ class PlaybackLog {
   bool is_position_inherited_ = false;         // The present session has released nothing.
   // An inherited position, while the track that has replaced it has had only gaps.
   std::optional<TrackPosition> left_position_;
+  std::optional<Cutoff> cutoff_;
+  // The position at suspend_log. If the match goes on, the output omits the video from there.
+  SequenceNumber suspended_position_;
+  bool is_between_matches_ = false;
   bool has_discontinuity_ = false;  // The next played chunk does not continue the output.
   bool needs_keyframe_ = false;
   bool is_closed_ = false;  // The log ends before the first chunk that the output did not accept.

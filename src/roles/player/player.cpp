@@ -131,9 +131,7 @@ class PlayerImpl final : public Session {
                           has_backlog(now) ||
                           (link_.awaits_measurement() && !timeline_.has_released() &&
                            !client_.is_discovery_complete());
-    if (match_end_.is_record_overdue(now)) {
-      if (fog_.has_sources()) fog_.leave_all(now);
-    } else if (can_use_fog() && !must_avoid_sources_) {
+    if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {
       fog_.run_tick(now, false);
@@ -190,13 +188,9 @@ class PlayerImpl final : public Session {
   }
 
   void shut_down(TimePoint now) override {
-    if (!is_shut_down_ && lease_.is_active() && !notices_.find_session_denial(now)) {
-      for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
-        if (subscription != nullptr) subscription->release_overdue_chunks(now);
-      }
-    }
+    if (!is_shut_down_ && lease_.is_active() && !notices_.find_session_denial(now))
+      timeline_.end_session(now);
     is_shut_down_ = true;
-    timeline_.get_log().release_held_skips(timeline_.get_stream());
     send_report(now);
     fog_.leave_all(now);
     schedulers_.send_final_receipts(now);
@@ -232,17 +226,22 @@ class PlayerImpl final : public Session {
            });
   }
   [[nodiscard]] bool needs_index_queries() const override {
-    return is_shut_down_ || std::ranges::any_of(edges_, &EdgeConnection::is_denied);
+    return is_shut_down_ || timeline_.get_log().awaits_cutoff() ||
+           std::ranges::any_of(edges_, &EdgeConnection::is_denied);
   }
   void send_index_queries(TimePoint now) override {
     network_.set_time(now);
-    for (const IndexRequest& request : timeline_.get_log().make_open_range_requests()) {
+    for (IndexRequest request : timeline_.get_log().make_open_range_requests()) {
+      // The query takes up to this long to arrive.
+      if (request.query_nonce != 0) request.expiry_age += timeline_.get_stream().get_min_rtt();
       const Bytes query = encode_index_query(request);
       for (const EdgeConnection& edge : edges_) {
-        if (is_shut_down_ || edge.is_denied()) network_.send(edge.get_server_address(), query, {});
+        if (is_shut_down_ || edge.is_denied() || request.query_nonce != 0)
+          network_.send(edge.get_server_address(), query, {});
       }
     }
   }
+  [[nodiscard]] bool is_rejoining() const override { return lease_.has_ended(); }
   [[nodiscard]] bool is_outside_rollout() const override { return is_outside_rollout_; }
   [[nodiscard]] Bytes get_lease() const override {
     return lease_.get_queue_bytes().empty() ? lease_.get_bytes() : lease_.get_queue_bytes();
@@ -292,6 +291,7 @@ class PlayerImpl final : public Session {
   void handle_index_reply(TimePoint now, const Address& source, const IndexUpdate& update) {
     if (edges_.find_server(source) == nullptr) return;
     const auto origin_keys = identity_.keys.get_accepted_origin_keys();
+    if (update.query_nonce != 0) return timeline_.get_log().resolve_cutoff(update, origin_keys);
     if (is_shut_down_) return timeline_.get_log().update_index(update, origin_keys);
     timeline_.handle_index_update(now, update, origin_keys);
   }

@@ -6,6 +6,7 @@
 
 #include "testing/checker/control_history.h"
 #include "testing/checker/fit_model.h"
+#include "testing/checker/match_history.h"
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 
@@ -40,8 +41,7 @@ class AccessChecker {
         }
       }
     }
-    const std::vector<KeyUse> key_uses = list_controlled_key_uses();
-    for (const KeyGrant& grant : record_.access.key_grants) check_key_grant(grant, key_uses);
+    for (const KeyGrant& grant : record_.access.key_grants) check_key_grant(grant);
     for (const FogNodeUse& use : record_.access.fog_node_uses) check_fog_node_use(use);
   }
 
@@ -56,17 +56,20 @@ class AccessChecker {
     return {sessions.begin(), sessions.end()};
   }
 
-  // True if the origins have, by `time`, ended the last match for which the token was valid.
-  [[nodiscard]] bool is_after_last_match(Account account, RunTime time) const {
-    const RunTime expiry_time = description_.get_token_expiry_time(account);
-    return expiry_time != never &&
-           std::ranges::any_of(
-               controls_.list_periods({end_match}), [&](const ControlPeriod& period) {
-                 return expiry_time < period.undo_time &&
-                        controls_.is_known(
-                            period.command_index, Role::origin,
-                            {time - enforcement_timeout, time + description_.playout_deadline});
-               });
+  // True if the token had expired when the match `serial` started, or the one after that break.
+  [[nodiscard]] bool is_after_last_match(Account account, std::uint32_t serial) const {
+    return serial > 0 && description_.get_token_expiry_time(account) <
+                             find_commit_time(record_, serial + serial % 2);
+  }
+
+  // A session with a match ends only on the record of a later one.
+  [[nodiscard]] bool has_cause_of_match_end(const SessionRecord& session) const {
+    if (session.match_serial) {
+      return find_receipt_time(record_, session.node, *session.match_serial + 1,
+                               {-never, session.end_time}) != never;
+    }
+    return find_commit_time(record_, 1) <= session.end_time &&
+           controls_.may_be_in_force(Control{end_match}, get_final_period(session));
   }
 
   // The player may have received the reason at any time since it last played.
@@ -91,12 +94,14 @@ class AccessChecker {
   void check_end_cause(const SessionRecord& session) {
     const Account account = session.get_account();
     const ViolationExample example{.time = session.end_time, .node = session.node};
-    if (session.end_cause == SessionEnd::match_end &&
-        !controls_.may_be_in_force(Control{end_match}, get_final_period(session))) {
+    if (session.end_cause == SessionEnd::match_end && !has_cause_of_match_end(session)) {
       add_violation("match_ended_without_cause", example);
     } else if (session.end_cause == SessionEnd::denial && !has_needed_expired_token(session) &&
                !controls_.may_be_in_force({revoke_accounts, account}, get_final_period(session))) {
       add_violation("denied_without_cause", example);
+    } else if (session.end_cause == SessionEnd::rollout &&
+               !controls_.may_be_in_force(Control{set_rollout}, get_final_period(session))) {
+      add_violation("left_rollout_without_cause", example);
     } else {
       return;
     }
@@ -116,33 +121,31 @@ class AccessChecker {
     const Period notification{
         chunk.t0 - notification_timeout,
         chunk.t0 + description_.keyframe_interval + description_.playout_deadline};
-    const auto is_notified = [&](Control control) {
-      return controls_.is_in_force(control, Role::edge, notification) &&
-             is_link_sufficient(description_, session, notification, track);
-    };
-    if (is_notified({revoke_accounts, session.get_account()})) {
+    const std::uint32_t serial = find_chunk_serial(record_, track, chunk.sequence);
+    if (controls_.is_in_force({revoke_accounts, session.get_account()}, Role::edge, notification) &&
+        is_link_sufficient(description_, session, notification, track)) {
       add_violation("revoked_account_played", example);
-    } else if (is_after_last_match(session.get_account(), chunk.t0)) {
+    } else if (is_after_last_match(session.get_account(), serial)) {
       add_violation("expired_account_played", example);
-    } else if (is_notified({end_match})) {
+    } else if (serial != session.match_serial.value_or(0)) {
       add_violation("played_after_match_end", example);
     }
   }
 
-  // An origin that is cut off from all roles still seals chunks, but no control can reach it.
-  [[nodiscard]] std::vector<KeyUse> list_controlled_key_uses() const {
-    const std::vector<NodeDescription> origins = describe_origins(description_, record_);
-    std::vector<KeyUse> uses = record_.access.key_uses;
-    std::erase_if(uses, [&](const KeyUse& use) {
-      return std::ranges::all_of(origins, [&](const NodeDescription& origin) {
-        return is_failed_throughout(origin, use.time - enforcement_timeout,
-                                    use.time + description_.playout_deadline);
-      });
-    });
-    return uses;
+  // The highest serial of the published chunks that the key of `grant` has sealed.
+  [[nodiscard]] std::uint32_t find_key_serial(const KeyGrant& grant) const {
+    const auto uses = std::ranges::equal_range(
+        record_.access.key_uses, std::pair{grant.track, grant.key_id}, {}, [](const KeyUse& use) {
+          return std::pair{use.track, use.key_id};
+        });
+    for (auto use = uses.end(); use != uses.begin();) {
+      if (catalogs_.at(grant.track.value).find_chunk((--use)->sequence) != nullptr)
+        return find_chunk_serial(record_, grant.track, use->sequence);
+    }
+    return 0;
   }
 
-  void check_key_grant(const KeyGrant& grant, const std::vector<KeyUse>& uses) {
+  void check_key_grant(const KeyGrant& grant) {
     const std::span<const SessionRecord> sessions = find_sessions(grant.player);
     const auto session = std::ranges::find(sessions, grant.player_id, &SessionRecord::player_id);
     if (session == sessions.end()) return;
@@ -156,9 +159,7 @@ class AccessChecker {
                               {grant.time - enforcement_timeout, grant.time})) {
       report_grant("revoked_account_got_key");
     }
-    const auto next = std::ranges::upper_bound(uses, KeyUse{grant.track, grant.key_id, never});
-    if (next != uses.begin() && next[-1].track == grant.track && next[-1].key_id == grant.key_id &&
-        is_after_last_match(session->get_account(), next[-1].time)) {
+    if (is_after_last_match(session->get_account(), find_key_serial(grant))) {
       report_grant("expired_account_got_key");
     }
   }
@@ -194,6 +195,7 @@ class AccessChecker {
     const Account account = session.get_account();
     return period.end < std::min(session.end_time, description_.get_token_expiry_time(account)) &&
            !controls_.may_be_in_force(Control{end_match}, period) &&
+           !controls_.may_be_in_force(Control{set_rollout}, period) &&
            !controls_.may_be_in_force({revoke_accounts, account}, period) &&
            is_link_sufficient(description_, session,
                               {std::max(period.start, session.join_time), period.end}, {}) &&
@@ -238,6 +240,7 @@ class AccessChecker {
 void check_access(const RunDescription& description, const ChunkCatalogs& catalogs,
                   Record& record) {
   AccessChecker{description, catalogs, record}.check_record();
+  check_match_boundaries(description, catalogs, record);
 }
 
 }  // namespace fogrelay::checker

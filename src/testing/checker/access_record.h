@@ -11,6 +11,7 @@ struct ControlReceipt {
   NodeIndex server = 0;
   std::uint32_t command_index = 0;
   bool is_confirmed = false;
+  std::uint32_t match_serial = 0;  // Of end-match and start-match.
 
   auto operator<=>(const ControlReceipt&) const = default;
   static void visit_fields(auto& self, auto&& visit) {
@@ -18,6 +19,7 @@ struct ControlReceipt {
     visit(2, self.server);
     visit(3, self.command_index);
     visit(4, self.is_confirmed);
+    visit(5, self.match_serial);
   }
 };
 
@@ -37,13 +39,13 @@ struct DiskLoss {
 struct KeyUse {
   TrackId track;
   std::uint32_t key_id = 0;
-  RunTime time{};
+  SequenceNumber sequence;
 
   auto operator<=>(const KeyUse&) const = default;
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.track);
     visit(2, self.key_id);
-    visit(3, self.time);
+    visit(3, self.sequence);
   }
 };
 
@@ -81,25 +83,35 @@ struct FogNodeUse {
   }
 };
 
-// An edge or a player received a span record of the stream index.
+// A leader committed a span record of the stream index.
+struct CommittedSpan {
+  TrackId track;
+  SequenceNumber id;  // These three are fields of the IndexRecord.
+  SequenceNumber first_sequence;
+  std::uint32_t match_serial = 0;
+  RunTime time{};
+
+  auto operator<=>(const CommittedSpan&) const = default;
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.track);
+    visit(2, self.id);
+    visit(3, self.first_sequence);
+    visit(4, self.match_serial);
+    visit(5, self.time);
+  }
+};
+
+// An edge or a player received a span record.
 struct SpanReceipt {
   NodeIndex node = 0;
   RunTime time{};
-  TrackId track;
-  SequenceNumber id;  // These four are fields of the IndexRecord.
-  SequenceNumber previous_id;
-  SequenceNumber first_sequence;
   std::uint32_t match_serial = 0;
 
   auto operator<=>(const SpanReceipt&) const = default;
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.node);
     visit(2, self.time);
-    visit(3, self.track);
-    visit(4, self.id);
-    visit(5, self.previous_id);
-    visit(6, self.first_sequence);
-    visit(7, self.match_serial);
+    visit(3, self.match_serial);
   }
 };
 
@@ -111,6 +123,7 @@ struct AccessRecord {
   std::vector<KeyGrant> key_grants;
   std::vector<FogNodeUse> fog_node_uses;
   std::vector<SpanReceipt> span_receipts;
+  std::vector<CommittedSpan> spans;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.receipts);
@@ -119,6 +132,7 @@ struct AccessRecord {
     visit(4, self.key_grants);
     visit(5, self.fog_node_uses);
     visit(6, self.span_receipts);
+    visit(7, self.spans);
   }
 };
 

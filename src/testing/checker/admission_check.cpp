@@ -14,6 +14,8 @@
 namespace fogrelay::checker {
 namespace {
 
+// An edge stops the stripes of an earlier match at most this long before their session ends.
+constexpr Duration match_end_timeout = 7s;
 class AdmissionChecker {
  public:
   AdmissionChecker(const RunDescription& description, Record& record)
@@ -162,7 +164,8 @@ class AdmissionChecker {
   [[nodiscard]] bool may_lack_access(const SessionRecord& session, RunTime time) const {
     const auto ends_session = [&](const ControlPeriod& period) {
       return controls_.may_be_in_force(period, {time, time}) ||
-             (session.admission_time.value_or(never) <= period.undo_time && period.start <= time);
+             (session.admission_time.value_or(never) <= period.undo_time && period.start <= time &&
+              session.end_time <= time + match_end_timeout);
     };
     return std::ranges::any_of(controls_.list_periods({ControlKind::end_match}), ends_session) ||
            controls_.may_be_in_force({ControlKind::revoke_accounts, session.get_account()},

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "testing/checker/match_history.h"
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 
@@ -23,8 +24,9 @@ bool has_command(const RunDescription& description, Control control, RunTime tim
 
 ControlHistory::ControlHistory(const RunDescription& description, const Record& record)
     : description_(description),
+      record_(record),
       servers_(describe_origins(description, record)),
-      are_commands_received_(description.commands.size()) {
+      received_serials_(description.commands.size()) {
   for (const NodeDescription& node : description.nodes) {
     if (node.role == Role::edge || node.role == Role::scheduler) servers_.push_back(node);
   }
@@ -33,7 +35,12 @@ ControlHistory::ControlHistory(const RunDescription& description, const Record& 
   for (const DiskLoss& loss : record.access.disk_losses)
     disk_loss_times.at(loss.server) = loss.time;
   for (const ControlReceipt& receipt : record.access.receipts) {
-    are_commands_received_.at(receipt.command_index) = true;
+    // A scheduler gets only the command's request for the fleet.
+    if (description.commands.at(receipt.command_index).kind == ControlKind::end_match &&
+        receipt.match_serial == 0)
+      continue;
+    std::optional<std::uint32_t>& serial = received_serials_.at(receipt.command_index);
+    serial = std::max(serial.value_or(0), receipt.match_serial);
     if (!receipt.is_confirmed || disk_loss_times.at(receipt.server) >= receipt.time) continue;
     for (NodeIndex server = 0; server < servers_.size(); ++server) {
       RunTime& time = knowledge_times_[receipt.command_index][server];
@@ -63,7 +70,7 @@ std::vector<ControlPeriod> ControlHistory::list_periods(Control control) const {
     const ControlCommand& command = description_.commands[index];
     if (!concerns_control(command, control)) continue;
     const bool was_set = std::exchange(is_set, !command.is_undo);
-    if (!are_commands_received_[index]) continue;
+    if (!received_serials_[index]) continue;
     // The harness's start-match has the serial after that of end-match, so it ends the match itself
     // if no server has received end-match.
     const bool ends_match = control.kind == ControlKind::end_match && was_set &&
@@ -83,11 +90,13 @@ std::vector<ControlPeriod> ControlHistory::list_periods(Control control) const {
 bool ControlHistory::may_be_in_force(const ControlPeriod& control, Period period) const {
   if (control.start > period.end) return false;
   if (!control.undo_command_index || control.undo_time > period.start) return true;
+  const std::size_t undo_index = *control.undo_command_index;
+  if (description_.commands[undo_index].kind == ControlKind::end_match) {
+    return !have_edges_reached_serial(description_, record_, received_serials_[undo_index].value(),
+                                      period);
+  }
   // Origins do not act on the other controls, and a stale copy cannot override the undo.
-  const bool needs_origins =
-      description_.commands[control.command_index].kind == ControlKind::end_match;
-  return !is_known(*control.undo_command_index, Role::edge, period) ||
-         (needs_origins && !is_known(*control.undo_command_index, Role::origin, period));
+  return !is_known(undo_index, Role::edge, period);
 }
 
 bool ControlHistory::may_be_in_force(Control control, Period period) const {
@@ -107,19 +116,6 @@ bool ControlHistory::is_in_force(Control control, Role role, Period period) cons
   return std::ranges::any_of(list_periods(control), [&](const ControlPeriod& entry) {
     return period.end < entry.undo_time && is_known(entry.command_index, role, period);
   });
-}
-
-bool ControlHistory::is_break_enforced(Period period) const {
-  const bool has_origin = std::ranges::any_of(servers_, [&](const NodeDescription& server) {
-    return server.role == Role::origin && !is_failed_throughout(server, period.start, period.end);
-  });
-  const Period edge_period{period.start, has_origin ? period.end : description_.duration};
-  return std::ranges::any_of(list_periods({ControlKind::end_match}),
-                             [&](const ControlPeriod& entry) {
-                               return period.end < entry.undo_time &&
-                                      is_known(entry.command_index, Role::origin, period) &&
-                                      is_known(entry.command_index, Role::edge, edge_period);
-                             });
 }
 
 bool ControlHistory::is_known(std::size_t command_index, Role role, Period period) const {

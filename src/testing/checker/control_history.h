@@ -1,5 +1,5 @@
 // When each control may be in force, and when a server must enforce it. Both follow from the
-// operator's commands, the servers' receipts and the faults, and not from any server's state.
+// operator's commands, what the servers received and the faults, and not from any server's state.
 #pragma once
 
 #include "testing/checker/record.h"
@@ -30,7 +30,7 @@ struct ControlPeriod {
 
 class ControlHistory {
  public:
-  // `description` must outlive *this.
+  // The references must outlive *this.
   ControlHistory(const RunDescription& description, const Record& record);
 
   [[nodiscard]] std::vector<ControlPeriod> list_periods(Control control) const;
@@ -43,18 +43,16 @@ class ControlHistory {
   [[nodiscard]] bool is_in_force(Control control, Role role, Period period) const;
   // True if each such server must have that command, or a later one, when `period` starts.
   [[nodiscard]] bool is_known(std::size_t command_index, Role role, Period period) const;
-  // True if `end-match` must be in force at the origins and the edges throughout `period`. While
-  // all origins have failed, only the edges can enforce it, so each that ever runs again must have
-  // it.
-  [[nodiscard]] bool is_break_enforced(Period period) const;
 
  private:
   [[nodiscard]] RunTime find_propagation_time(const ControlReceipt& receipt, NodeIndex server,
                                               RunTime earliest_time) const;
 
   const RunDescription& description_;
+  const Record& record_;
   std::vector<NodeDescription> servers_;  // By node.
-  std::vector<bool> are_commands_received_;
+  // By command. It has a value, which only end-match and start-match use, if a server received it.
+  std::vector<std::optional<std::uint32_t>> received_serials_;
   // By command and server: from when the server must have the command for the rest of the run.
   std::vector<std::vector<RunTime>> knowledge_times_;
 };

@@ -162,7 +162,9 @@ class EdgeRecorder final : public GrantRecorder {
     if (player.address != address) return;  // For an earlier process on the player's node.
     record_keys(now, index, status);
     service_.record_status(now, index, status.is_admitted && player.is_home);
-    if (status.stream_error == StreamError::ended) {  // The player is in no queue.
+    // Such a player is in no queue.
+    if (status.stream_error == StreamError::ended ||
+        (status.is_outside_rollout && !status.is_admitted)) {
       player.is_admitted = false;
       player.queue_period_index.reset();
     } else {

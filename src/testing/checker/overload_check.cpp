@@ -150,13 +150,16 @@ class OverloadChecker {
            std::all_of(first + start, first + end, std::identity{});
   }
 
-  // What the edges that are not overloaded could send besides, in bits per second.
+  // What the available edges that are not overloaded could send besides, in bits per second.
   [[nodiscard]] double get_spare_rate(RunTime time, std::size_t index) const {
     double rate = 0;
     for (const EdgeLoad& load : record_.edge_loads) {
       const NodeDescription& edge = description_.nodes[load.edge];
       const auto history = overloaded_edges_.find(load.edge);
+      // A drain is an edge's only degradation.
       if (is_ever_unreachable(edge, Role::player, time, time) ||
+          is_ever_unreachable(edge, Role::origin, time, time) ||
+          get_ratio_range(edge.degradations, {time, time}).minimum < 1 ||
           (history != overloaded_edges_.end() && history->second.is_overloaded[index])) {
         continue;
       }

@@ -64,7 +64,8 @@ struct Process {
   TrackId played_track;            // These two are of the last played byte.
   std::optional<std::uint64_t> last_played_offset;
   RunTime previous_t0 = -never;
-  bool has_reported_gap = false;  // Since the last play.
+  bool is_outside_rollout = false;  // An edge has told the present session so.
+  bool has_reported_gap = false;    // Since the last play.
 };
 
 class PlayerRecorder final : public SenderRecorder {
@@ -314,7 +315,11 @@ class PlayerRecorder final : public SenderRecorder {
         const bool has_earlier_chunk =
             (!segment.played_ranges.empty() && segment.played_ranges.front().first <= sequence) ||
             (!segment.skips.empty() && segment.skips.front().sequence <= sequence);
-        if (segment.track == track && has_earlier_chunk) result = {session, &segment};
+        // A session may end just after a switch.
+        const bool is_unused =
+            session->admission_time && segment.played_ranges.empty() && segment.skips.empty();
+        if (segment.track == track && (has_earlier_chunk || (is_unused && result.first == nullptr)))
+          result = {session, &segment};
       }
     }
     return result;
@@ -323,11 +328,15 @@ class PlayerRecorder final : public SenderRecorder {
   void start_session(RunTime now, SessionEnd previous_end_cause) {
     const bool has_new_token =
         previous_end_cause == SessionEnd::exit || previous_end_cause == SessionEnd::account_change;
+    const bool keeps_match =
+        previous_end_cause != SessionEnd::exit && previous_end_cause != SessionEnd::match_end;
     process_->session = {
         .node = node_,
         .join_time = now,
         .account_index = has_new_token ? account_index_ : process_->session.account_index,
+        .match_serial = keeps_match ? process_->session.match_serial : std::nullopt,
         .previous_end_cause = previous_end_cause};
+    if (previous_end_cause != SessionEnd::absence) process_->is_outside_rollout = false;
     process_->unanswered_time = now;
     process_->first_rejection.reset();
     ++shard_.progress.waiting_count;
@@ -571,10 +580,16 @@ class PlayerRecorder final : public SenderRecorder {
     trace_event(
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
     if (update.player_id != process_->player_id) record_account_change(now);
+    if (process_->is_outside_rollout &&
+        (update.is_leaving || update.player_id != process_->player_id)) {
+      record_undeclared_absence(now);
+      start_next_session(now, SessionEnd::rollout);
+    }
     if (!process_->session.admission_time && !process_->unanswered_time && !update.is_leaving) {
       process_->unanswered_time = now;
     }
     process_->player_id = update.player_id;
+    if (update.match) process_->session.match_serial = update.match->serial;
     process_->contacts.add_update(now, edge, update,
                                   process_->tracks[update.track_id].naming_times.back().second);
     process_->supply.limit_direct_stripes(now, edge, update.track_id, update.direct_mask);
@@ -606,11 +621,14 @@ class PlayerRecorder final : public SenderRecorder {
                                           status.direct_mask & contacts.get_requested_mask(edge));
     }
     record_latest_sequence(now, edge, status);
+    process_->is_outside_rollout |= status.is_outside_rollout;
     for (const IndexUpdate& update : status.index_updates)
       shard_.record_span_receipts(now, node_, update.signed_records);
     if (status.is_admitted && !process_->session.admission_time) {
       process_->session.start_track =
           std::min(status.track_id, shard_.description.get_lowest_track());
+      if (status.match && !process_->session.is_rejoin)
+        process_->session.match_serial = status.match->get_match().serial;
     }
     try_record_return();
     if (status.stream_error == StreamError::ended) record_undeclared_absence(now);

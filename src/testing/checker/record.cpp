@@ -130,7 +130,7 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.access.key_grants, shard.access.key_grants);
   append_elements(total.access.fog_node_uses, shard.access.fog_node_uses);
   append_elements(total.access.span_receipts, shard.access.span_receipts);
-  append_elements(total.index_losses, shard.index_losses);
+  append_elements(total.access.spans, shard.access.spans);
   total.timing.add_record(shard.timing);
   total.lateness_us.add_histogram(shard.lateness_us);
   total.violations.add_log(shard.violations);
@@ -159,7 +159,7 @@ void sort_record(Record& record) {
   std::ranges::sort(record.access.key_grants);
   std::ranges::sort(record.access.fog_node_uses);
   std::ranges::sort(record.access.span_receipts);
-  std::ranges::sort(record.index_losses);
+  std::ranges::sort(record.access.spans);
   sort_unique(record.audit_times);
   sort_unique(record.invalid_reasons);
 }

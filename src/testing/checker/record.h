@@ -248,6 +248,11 @@ struct ExcuseCounts {
   std::uint64_t lost_join_count = 0;
   std::uint64_t lost_handshake_skip_count = 0;
   std::uint64_t unheard_chunk_count = 0;
+  // With unheard_chunk_count, these are the chunks for which a gap notice replaces the skip.
+  std::uint64_t unknown_position_chunk_count = 0;
+  std::uint64_t unknown_at_return_chunk_count = 0;
+  std::uint64_t lost_epoch_chunk_count = 0;
+  std::uint64_t resumed_track_chunk_count = 0;
 };
 
 struct Record {
@@ -263,7 +268,6 @@ struct Record {
   std::vector<EdgeLoad> edge_loads;
   std::vector<NodeIndex> evicted_players;  // With duplicates.
   std::vector<PacketLoss> losses;
-  std::vector<PacketLoss> index_losses;  // Of index queries and replies, which use no channel.
   std::vector<Withdrawal> withdrawals;
   std::vector<Acceptance> acceptances;
   std::vector<QueuePeriod> queue_periods;
@@ -300,7 +304,6 @@ struct Record {
     visit(20, self.input_outages);
     visit(21, self.access);
     visit(23, self.timing);
-    visit(24, self.index_losses);
   }
 };
 

@@ -58,7 +58,7 @@ NodeRecorder& Recorder::add_node(NodeIndex node) {
 
 void Recorder::record_loss(RunTime now, NodeIndex source, NodeIndex destination, ByteView header,
                            RunTime recovery_time) {
-  if (!is_channel_packet(header) && !is_index_packet(header)) return;
+  if (!is_channel_packet(header)) return;
   Shard& shard = state_->shard;
   const std::vector<NodeDescription>& nodes = shard.description.nodes;
   const bool is_request = nodes[source].role == Role::player;
@@ -68,9 +68,8 @@ void Recorder::record_loss(RunTime now, NodeIndex source, NodeIndex destination,
   // The fault record already implies these losses, which can number millions.
   if (is_path_cut(shard.description, player, edge, {now, now})) return;
   shard.trace.write_event({.time = now, .event = "drop", .peer = destination, .value = source});
-  (is_index_packet(header) ? shard.record.index_losses : shard.record.losses)
-      .push_back(
-          {player, now, edge, is_handshake_packet(header), recovery_time, get_packet_tag(header)});
+  shard.record.losses.push_back(
+      {player, now, edge, is_handshake_packet(header), recovery_time, get_packet_tag(header)});
 }
 
 void Recorder::record_published_chunk(RunTime now, SequenceNumber sequence, ByteView payload,
@@ -117,6 +116,17 @@ void Recorder::record_disk_loss(const DiskLoss& loss) {
 void Recorder::record_key_use(const KeyUse& use) {
   Shard& shard = state_->shard;
   if (!shard.description.commands.empty()) shard.record.access.key_uses.push_back(use);
+}
+
+void Recorder::record_committed_span(const CommittedSpan& span) {
+  Shard& shard = state_->shard;
+  if (shard.description.commands.empty()) return;
+  shard.trace.write_event({.time = span.time,
+                           .event = "commit_span",
+                           .sequence = span.first_sequence,
+                           .size = span.track.value,
+                           .value = span.match_serial});
+  shard.record.access.spans.push_back(span);
 }
 
 void Recorder::record_lateness(Duration lateness, std::uint64_t count) {

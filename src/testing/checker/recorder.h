@@ -96,6 +96,8 @@ class Recorder {
   void record_control_receipt(const ControlReceipt& receipt);
   void record_disk_loss(const DiskLoss& loss);
   void record_key_use(const KeyUse& use);
+  // Duplicates are harmless.
+  void record_committed_span(const CommittedSpan& span);
 
   // How late the harness handled a timer or a shaped packet; `count` samples have this value.
   // The run is invalid if the p99 over all shards exceeds 10 ms / bitrate_scale.

@@ -378,7 +378,11 @@ Json create_excuse_json(const ExcuseCounts& excuses) {
           {"skips_after_session_end", excuses.expired_session_skip_count},
           {"skips_while_impaired", excuses.impaired_skip_count},
           {"skips_after_lost_handshake", excuses.lost_handshake_skip_count},
-          {"chunks_never_heard_of", excuses.unheard_chunk_count}};
+          {"chunks_never_heard_of", excuses.unheard_chunk_count},
+          {"chunks_without_stream_position", excuses.unknown_position_chunk_count},
+          {"chunks_unknown_at_return", excuses.unknown_at_return_chunk_count},
+          {"chunks_lost_with_epoch", excuses.lost_epoch_chunk_count},
+          {"chunks_of_resumed_track", excuses.resumed_track_chunk_count}};
 }
 
 Json create_violation_details(const ViolationLog& violations) {

@@ -97,7 +97,9 @@ enum class ControlKind : std::uint8_t {
   revoke_accounts,
   revoke_nodes,
   drain,
-  freeze_joins
+  freeze_joins,
+  set_rollout,
+  rotate
 };
 
 // One command of an operator. Record::access says which servers it reached.

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <span>
 
-#include "testing/checker/control_history.h"
 #include "testing/checker/fit_model.h"
-#include "testing/checker/index_evidence.h"
 #include "testing/checker/loss_evidence.h"
+#include "testing/checker/match_history.h"
 #include "testing/checker/skip_check.h"
 #include "testing/checker/supply.h"
 
@@ -28,18 +26,8 @@ struct DueChunks {
 class SessionChecker {
  public:
   SessionChecker(const RunDescription& description, const ChunkCatalogs& catalogs, Record& record)
-      : description_(description),
-        catalogs_(catalogs),
-        record_(record),
-        controls_(description, record) {
+      : description_(description), catalogs_(catalogs), record_(record) {
     results_.overdue_counts.resize(record.seconds.size());
-    if (description.commands.empty()) return;
-    for (const Acceptance& entry : record.acceptances) {
-      if (description.nodes[entry.server].role != Role::edge) continue;
-      RunTime& time =
-          acceptance_times_.try_emplace({entry.player, entry.player_id}, never).first->second;
-      time = std::min(time, entry.time);
-    }
   }
 
   SessionResults check_sessions() {
@@ -108,8 +96,10 @@ class SessionChecker {
         add_violation("skip_logged_for_played_chunk", session, skip.time, skip.sequence);
       } else if (get_catalog().find_chunk(skip.sequence) == nullptr) {
         add_violation("skip_logged_for_unpublished_chunk", session, skip.time, skip.sequence);
-      } else if (is_between_matches(*get_catalog().find_chunk(skip.sequence))) {
+      } else if (!is_in_joined_match(session, skip.sequence)) {
         add_violation("skip_logged_between_matches", session, skip.time, skip.sequence);
+      } else if (is_in_suspension(session, *get_catalog().find_chunk(skip.sequence))) {
+        add_violation("skip_logged_without_session", session, skip.time, skip.sequence);
       } else {
         skips.push_back(std::move(skip));
       }
@@ -236,11 +226,12 @@ class SessionChecker {
         const LoggedSkip logged_skip{session, segment_->track, chunk, *skip};
         if (is_between_accounts(session, chunk, skip++->time)) {
           ++record_.excuses.account_change_skip_count;
+          check_skip_time(description_, record_, logged_skip);
           continue;
         }
         count_skip(session, chunk);
         results_.checked_skip_count += check_skip(description_, record_, logged_skip) ? 1 : 0;
-      } else if (!is_due(session, chunk, precedes_release)) {
+      } else if (!is_due(session, chunk)) {
         continue;
       } else if (precedes_release || precedes_session_end(session, chunk)) {
         count_skip(session, chunk);
@@ -253,9 +244,27 @@ class SessionChecker {
     }
   }
 
-  // True if the origins and the edges must have had end-match, and not start-match, for `chunk`.
-  [[nodiscard]] bool is_between_matches(const CatalogChunk& chunk) const {
-    return controls_.is_break_enforced({chunk.t0 - enforcement_timeout, chunk.publish_time});
+  // True if the index puts the chunk into the match of `session`, or of an earlier session of its
+  // process. The recorder may attribute a late skip to a later session.
+  [[nodiscard]] bool is_in_joined_match(const SessionRecord& session,
+                                        SequenceNumber sequence) const {
+    const std::uint32_t serial = find_chunk_serial(record_, segment_->track, sequence);
+    return std::ranges::any_of(list_process_sessions(session), [&](const SessionRecord& other) {
+      return other.admission_time && other.match_serial.value_or(0) == serial;
+    });
+  }
+
+  // True if `chunk` follows a denial or an exit from the rollout, and is too old to be a catch-up
+  // chunk of the next admission.
+  [[nodiscard]] bool is_in_suspension(const SessionRecord& session,
+                                      const CatalogChunk& chunk) const {
+    bool is_suspended = false;
+    for (const SessionRecord& other : list_process_sessions(session)) {
+      if (other.admission_time.value_or(never) <= get_deadline(chunk)) is_suspended = false;
+      is_suspended |= other.end_time < chunk.t0 && (other.end_cause == SessionEnd::denial ||
+                                                    other.end_cause == SessionEnd::rollout);
+    }
+    return is_suspended;
   }
 
   // True if `chunk` follows the session of one account and precedes the first chunk of the next
@@ -290,9 +299,11 @@ class SessionChecker {
   }
 
   // False if the player need not release `chunk` in this session: another session of its process
-  // has, or the chunk may follow the end of its match.
-  [[nodiscard]] bool is_due(const SessionRecord& session, const CatalogChunk& chunk,
-                            bool precedes_release) const {
+  // has, or the index puts the chunk outside its match.
+  [[nodiscard]] bool is_due(const SessionRecord& session, const CatalogChunk& chunk) const {
+    if (find_chunk_serial(record_, segment_->track, chunk.sequence) !=
+        session.match_serial.value_or(0))
+      return false;
     for (const SessionRecord& other : list_process_sessions(session)) {
       // is_released_across_rejoin also limits the time.
       const bool is_rejoin = (&other == &session + 1 && other.is_rejoin) ||
@@ -300,35 +311,7 @@ class SessionChecker {
       if (&other != &session && !is_rejoin && has_released(other, chunk.sequence, never))
         return false;
     }
-    for (const ControlPeriod& period : controls_.list_periods({ControlKind::end_match})) {
-      const RunTime admission_time = get_acceptance_time(session);
-      // An edge that has missed both commands still admits to the earlier match.
-      const bool is_in_later_match =
-          admission_time > period.undo_time &&
-          controls_.is_known(period.command_index, Role::edge, {admission_time, admission_time});
-      if (is_in_later_match || std::min(chunk.publish_time, get_deadline(chunk)) < period.start)
-        continue;
-      if (controls_.may_be_in_force(period, {chunk.t0, get_deadline(chunk)}) ||
-          (!precedes_release && !has_released_later_match(period))) {
-        return false;
-      }
-    }
     return true;
-  }
-
-  // When an edge first admitted the player. The status may reach it only in a later match.
-  [[nodiscard]] RunTime get_acceptance_time(const SessionRecord& session) const {
-    const RunTime time = session.admission_time.value_or(never);
-    const auto entry = acceptance_times_.find({session.node, session.player_id});
-    return entry == acceptance_times_.end() ? time : std::min(time, entry->second);
-  }
-
-  // A match ends where the leader applies end-match, which may be after the operator's start-match.
-  [[nodiscard]] bool has_released_later_match(const ControlPeriod& period) const {
-    const ReleasedChunks released = find_released_chunks(*segment_);
-    if (released.empty() || released.back().t0 <= period.undo_time) return false;
-    const RunTime time = released.back().t0;
-    return controls_.is_known(period.command_index, Role::origin, {time, time});
   }
 
   [[nodiscard]] std::span<const SessionRecord> list_process_sessions(
@@ -440,27 +423,24 @@ class SessionChecker {
                                                 {last.span.start, next.span.start});
   }
 
-  // True if the player has reported the end of its match, and its process could not learn that
-  // `chunk` precedes that end.
-  [[nodiscard]] bool is_match_end_unknown(const SessionRecord& session,
-                                          const CatalogChunk& chunk) const {
-    if (session.end_cause != SessionEnd::match_end || chunk.sequence <= session.named_sequence)
-      return false;
-    return !is_match_end_available(description_, record_, controls_, session,
-                                   list_process_sessions(session), segment_->track, chunk.sequence);
-  }
-
   // The player released a later chunk or ended the session, after `range_count` played ranges.
   void check_omitted_chunk(const SessionRecord& session, const CatalogChunk& chunk,
                            std::size_t range_count, bool precedes_release) {
-    if (is_released_across_rejoin(session, chunk)) return;
+    // No skip may precede its deadline, so the time limit of any other chunk applies.
+    const RunTime exit_time = list_process_sessions(session).back().end_time;
+    if (is_released_across_rejoin(session, chunk) ||
+        (is_between_accounts(session, chunk, never) &&
+         exit_time <= get_deadline(chunk) + skip_logging_timeout)) {
+      return;
+    }
     const bool has_origin_failed =
         std::ranges::any_of(record_.origin_outages,
                             [&](const OriginOutage& entry) { return entry.outage.end > chunk.t0; });
-    if (std::ranges::binary_search(segment_->reported_gaps, range_count) &&
-        ((!chunk.is_known_to_edges && has_origin_failed) || has_resumed_after_switch(chunk) ||
-         (!precedes_release && is_match_end_unknown(session, chunk)))) {
-      ++record_.excuses.unheard_chunk_count;
+    const bool has_gap = std::ranges::binary_search(segment_->reported_gaps, range_count);
+    if (has_gap && !chunk.is_known_to_edges && has_origin_failed) {
+      ++record_.excuses.lost_epoch_chunk_count;
+    } else if (has_gap && has_resumed_after_switch(chunk)) {
+      ++record_.excuses.resumed_track_chunk_count;
     } else {
       const char* end_detail = session.end_cause == SessionEnd::match_end
                                    ? "the player reported the end of its match"
@@ -498,7 +478,7 @@ class SessionChecker {
           !is_return_position_lost(description_, session, chunk.t0)) {
         return "the player returned without logging the gap";
       }
-      ++record_.excuses.unheard_chunk_count;
+      ++record_.excuses.unknown_at_return_chunk_count;
       return {};
     }
     const Period last_period{session.end_time - max_timely_delay, session.end_time};
@@ -508,21 +488,23 @@ class SessionChecker {
     if (chunk.sequence <= session.named_sequence)
       return "an edge, or 20 delivered stripes, named the chunk";
     const Period period{chunk.t0, session.end_time - description_.playout_deadline};
-    if (!is_impaired(description_, session.node, last_period) &&
-        !is_stream_position_lost(description_, record_, session, period) &&
+    const bool is_cut_off = is_impaired(description_, session.node, last_period);
+    if (!is_cut_off && !is_stream_position_lost(description_, record_, session, period) &&
         !is_contact_lost(description_, record_, session, period)) {
       return "lost packets do not explain why the player never heard of the chunk";
     }
-    ++record_.excuses.unheard_chunk_count;
+    const auto has_lost_stream = [&](NodeIndex edge) {
+      return is_ever_unreachable(description_.nodes[edge], Role::origin, period.start, period.end);
+    };
+    ++(!is_cut_off && std::ranges::any_of(list_edges(description_), has_lost_stream)
+           ? record_.excuses.unknown_position_chunk_count
+           : record_.excuses.unheard_chunk_count);
     return {};
   }
 
   const RunDescription& description_;
   const ChunkCatalogs& catalogs_;
   Record& record_;
-  ControlHistory controls_;
-  std::map<std::pair<NodeIndex, std::uint64_t>, RunTime>
-      acceptance_times_;  // By node and player id.
   SessionResults results_;
   const Segment* segment_ = nullptr;  // The one being checked.
   Duration gap_{};                    // Skipped since the session's last played chunk.

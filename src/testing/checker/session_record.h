@@ -180,7 +180,7 @@ struct StrayStream {
 };
 
 // After each but the first, the same process has another session.
-enum class SessionEnd : std::uint8_t { exit, absence, match_end, denial, account_change };
+enum class SessionEnd : std::uint8_t { exit, absence, match_end, denial, account_change, rollout };
 
 // One viewer's time from a join until a SessionEnd. An event that did not happen has no time.
 struct SessionRecord {
@@ -213,6 +213,7 @@ struct SessionRecord {
   TrackId start_track;          // From the EdgeStatus that admitted the player.
   std::optional<StrayStream> stray_stream;  // Of the last earlier player on the same node.
   std::uint32_t account_index = 0;
+  std::optional<std::uint32_t> match_serial;  // From PlayerUpdate, or else from the admission.
   SessionEnd end_cause = SessionEnd::exit;
   SessionEnd previous_end_cause = SessionEnd::exit;  // Of the node's previous session.
 
@@ -248,6 +249,7 @@ struct SessionRecord {
     visit(22, self.previous_end_cause);
     visit(23, self.fog_play_time);
     visit(24, self.undeclared_absence);
+    visit(25, self.match_serial);
   }
 };
 

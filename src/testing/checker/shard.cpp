@@ -101,8 +101,7 @@ void Shard::record_span_receipts(RunTime now, NodeIndex node,
   for (const Bytes& signed_bytes : signed_records) {
     const std::optional<SignedRecord> span = wire::parse_record(signed_bytes);
     if (!span || span->kind != ChainKind::span) continue;
-    record.access.span_receipts.push_back({node, now, span->track_id, span->id, span->previous_id,
-                                           span->first_sequence, span->match.serial});
+    record.access.span_receipts.push_back({node, now, span->match.serial});
   }
 }
 

@@ -46,13 +46,17 @@ class SkipChecker {
         skip_(skip.evidence),
         deadline_(skip.chunk.t0 + description.playout_deadline) {}
 
+  // Returns false for a violation.
+  bool check_skip_time() {
+    if (!chunk_.is_t0_exact || skip_.time >= deadline_ - skip_.current_path_rtt) return true;
+    add_violation({"skip_before_deadline", fmt::format("{} ms early; the path RTT is {} ms",
+                                                       to_milliseconds(deadline_ - skip_.time),
+                                                       to_milliseconds(skip_.current_path_rtt))});
+    return false;
+  }
+
   bool check_skip() {
-    if (chunk_.is_t0_exact && skip_.time < deadline_ - skip_.current_path_rtt) {
-      add_violation({"skip_before_deadline", fmt::format("{} ms early; the path RTT is {} ms",
-                                                         to_milliseconds(deadline_ - skip_.time),
-                                                         to_milliseconds(skip_.current_path_rtt))});
-      return true;
-    }
+    if (!check_skip_time()) return true;
     std::optional<SkipFault> fault = find_fault(false);
     if (!fault && chunk_.is_t0_exact) return true;
     if (std::uint64_t* const excuse_count = find_excuse_count()) {
@@ -199,6 +203,10 @@ class SkipChecker {
 };
 
 }  // namespace
+
+void check_skip_time(const RunDescription& description, Record& record, const LoggedSkip& skip) {
+  SkipChecker{description, record, skip}.check_skip_time();
+}
 
 bool check_skip(const RunDescription& description, Record& record, const LoggedSkip& skip) {
   return SkipChecker{description, record, skip}.check_skip();

@@ -15,5 +15,7 @@ struct LoggedSkip {
 // Adds any violation to `record`. Returns false if the skip is counted in `record.excuses` instead.
 [[nodiscard]] bool check_skip(const RunDescription& description, Record& record,
                               const LoggedSkip& skip);
+// The part of check_skip that does not concern requests and delivery.
+void check_skip_time(const RunDescription& description, Record& record, const LoggedSkip& skip);
 
 }  // namespace fogrelay::checker

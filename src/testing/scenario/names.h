@@ -17,8 +17,9 @@ inline constexpr NameList<24> event_kind_names{
     "bitrate_change", "leave",        "path_mtu",         "encoder_stall", "delay_spike",
     "player_slow",    "cpu_limit",    "rendition_outage", "control",       "change_account",
     "restart",        "token_expiry", "fog_policer",      "isp_congestion"};
-inline constexpr NameList<5> control_kind_names{"end-match", "revoke-accounts", "revoke-nodes",
-                                                "drain", "freeze-joins"};
+inline constexpr NameList<7> control_kind_names{"end-match", "revoke-accounts", "revoke-nodes",
+                                                "drain",     "freeze-joins",    "set-rollout",
+                                                "rotate"};
 inline constexpr NameList<7> target_role_names{"origin", "edge", "scheduler", "fog",
                                                "player", "site", "all"};
 inline constexpr NameList<5> client_kind_names{"native", "browser", "data-channel", "modified",

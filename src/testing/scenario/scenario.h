@@ -115,7 +115,9 @@ enum class ControlKind : std::uint8_t {
   revoke_accounts,
   revoke_nodes,
   drain,
-  freeze_joins
+  freeze_joins,
+  set_rollout,
+  rotate
 };
 // `site` is a site's edge and scheduler together. `all` is valid only as Event::from_role.
 enum class TargetRole : std::uint8_t { origin, edge, scheduler, fog, player, site, all };

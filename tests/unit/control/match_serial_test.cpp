@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "control/control_basis.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::inline control {
 namespace {
@@ -74,36 +73,18 @@ TEST(MatchSerialTest, ControlsWithoutSerialsMergeByVersion) {
   }
 }
 
-TEST(MatchSerialTest, StoredAndMergedControlsKeepTheStartsOfFourBreaks) {
-  ControlState state;
-  for (int index = 1; index <= 5; ++index) {
-    state = record_action(state, end_match, index * 10s);
-    state = record_action(state, start_match, index * 10s + 1s);
-  }
-  state = merge_states({}, nlohmann::json(state).get<ControlState>());
-  const auto find_start = [&](std::uint32_t serial) {
-    return state.controls.matches.find_break_start_after({derive_stream_id("main"), serial});
-  };
-  EXPECT_EQ(find_start(0), (BreakStart{3, 20s}));
-  EXPECT_EQ(find_start(4), (BreakStart{5, 30s}));
-  EXPECT_EQ(find_start(10), std::nullopt);
-  EXPECT_FALSE(state.controls.matches.add_break_start("main", {1, 10s}));
+TEST(MatchSerialTest, LateStartDoesNotUndoAFirstBreakOfWhichOnlyARepetitionIsKnown) {
+  const ControlState ended = get_request_state(
+      {.action = end_match, .stream_name = "main", .version = 1, .match_serial = 1});
+  const ControlState started = record_action({}, start_match, 2s);
+  EXPECT_EQ(get_serial(merge_states(ended, started)), 1);
+  EXPECT_EQ(get_serial(merge_states(started, ended)), 1);
 }
 
-TEST(MatchSerialTest, BreakStartsAtItsFirstEndMatch) {
-  const auto find_start = [](const ControlState& state) {
-    const Controls controls = nlohmann::json(state).get<ControlState>().controls;
-    return controls.matches.find_break_start(derive_stream_id("main"));
-  };
-  const ControlState ended = record_action({}, end_match, 1s);
-  ControlState repeated = record_action({}, end_match, 2s);
-  EXPECT_EQ(find_start(record_action(ended, end_match, 2s)), (BreakStart{1, 1s}));
-  EXPECT_EQ(find_start(merge_states(repeated, ended)), (BreakStart{1, 1s}));
-  EXPECT_TRUE(raise_versions(repeated, ended));
-  const ControlState started = record_action(ended, start_match, 3s);
-  EXPECT_EQ(find_start(merge_states({}, started)), (BreakStart{1, 1s}));
-  EXPECT_EQ(find_start(merge_states(record_action(started, end_match, 4s), ended)),
-            (BreakStart{3, 4s}));
+TEST(MatchSerialTest, ReadsTheControlsOfRelease040WithTheirBreakStarts) {
+  nlohmann::json json = record_action({}, end_match, 1s);
+  json["break_starts"]["main"] = {{{"serial", 1}, {"time_us", 1'000'000}}};
+  EXPECT_EQ(json.get<ControlState>(), record_action({}, end_match, 1s));
 }
 
 }  // namespace

@@ -27,17 +27,16 @@ BOOST_DESCRIBE_STRUCT(PlaybackReport, (),
                       (accepted, offered, delay_ranks, playing_age_s, session_age_s, presence,
                        has_cdn))
 BOOST_DESCRIBE_STRUCT(RenditionExclusion, (), (track_ids, max_rate))
-BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
-                      (send_time, is_home, lease, is_discovery_complete, fog_stripe_count,
-                       other_direct_count, direct_mask, is_urgent, is_edge_only, needs_start,
-                       missing_key_id, newest_key_id, played_count, skipped_count, max_delay,
-                       is_queued_elsewhere, site_list, is_optional, admission_sequence,
-                       is_rejoining, nat_type, player_id, is_leaving, track_id, catalog_version,
-                       stream_name, max_rate, playback_sequence, refused_count, corrupt_count,
-                       is_downlink_slow, switch_reason, downlink_rate, session_age,
-                       running_duration, may_restart, queue_lease, totals, exclusion,
-                       index_requests, match, queue_ticket, is_first_join, repair,
-                       lost_stripe_count, step_down_sequence, lost_node_id, report))
+BOOST_DESCRIBE_STRUCT(
+    PlayerUpdate, (),
+    (send_time, is_home, lease, is_discovery_complete, fog_stripe_count, other_direct_count,
+     direct_mask, is_urgent, is_edge_only, needs_start, missing_key_id, newest_key_id, played_count,
+     skipped_count, max_delay, is_queued_elsewhere, site_list, is_optional, admission_sequence,
+     is_rejoining, nat_type, player_id, is_leaving, track_id, catalog_version, stream_name,
+     max_rate, playback_sequence, refused_count, corrupt_count, is_downlink_slow, switch_reason,
+     downlink_rate, session_age, running_duration, may_restart, queue_lease, totals, exclusion,
+     index_requests, match, queue_ticket, is_first_join, repair, lost_stripe_count,
+     step_down_sequence, lost_node_id, report, has_log_position))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -158,9 +157,10 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        durable_head_id))
 BOOST_DESCRIBE_STRUCT(MatchId, (), (stream_id, serial))
 BOOST_DESCRIBE_ENUM(ChainKind, span, period, cue)
-BOOST_DESCRIBE_STRUCT(IndexRequest, (), (track_id, kind, newest_id, missing_id, position))
+BOOST_DESCRIBE_STRUCT(IndexRequest, (),
+                      (track_id, kind, newest_id, missing_id, position, query_nonce, expiry_age))
 BOOST_DESCRIBE_STRUCT(IndexCheckpoint, (), (record_id, sequence))
-BOOST_DESCRIBE_STRUCT(IndexUpdate, (), (track_id, kind, checkpoint, signed_records))
+BOOST_DESCRIBE_STRUCT(IndexUpdate, (), (track_id, kind, checkpoint, signed_records, query_nonce))
 BOOST_DESCRIBE_STRUCT(IndexRecord, (),
                       (track_id, kind, id, previous_id, first_sequence, predecessor, wall_time,
                        match, key_id, is_stopped, recovered_sequence, period, cue_section,

@@ -7,9 +7,6 @@
 namespace fogrelay::playback {
 namespace {
 
-// For the record of the end of the match, which needs a leader.
-constexpr Duration end_record_timeout = 3s;
-
 std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id.value); }
 
 }  // namespace
@@ -26,9 +23,10 @@ void LadderService::end_complete_playlists(TimePoint now) {
     if (track == nullptr || track->service.get_playlist().has_ended()) continue;
     const bool is_end_recorded =
         is_break(timeline.match) && timeline.match.serial > track->match.serial;
+    // A track that has left the catalog may get no further record.
     if (is_end_recorded ? track->last_sequence >= timeline.last_sequence
                         : has_ended() && match_.serial > track->match.serial &&
-                              now >= end_time_ + end_record_timeout) {
+                              std::ranges::count(renditions_, track_id, &CatalogTrack::id) == 0) {
       track->service.end_playlist(now);
     }
   }
@@ -38,7 +36,6 @@ LadderService::Track* LadderService::select_track(TimePoint now, TrackId track_i
                                                   const MatchId& match) {
   const std::string directory = get_directory(track_id);
   if (Track* track = find_value(tracks_, directory)) {
-    // A new leader may not yet have the latest controls.
     const bool is_later = match.serial > track->match.serial;
     const bool is_open = !track->service.get_playlist().has_ended();
     if (!is_later) return is_open ? track : nullptr;
@@ -89,13 +86,10 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
   track->service.answer_blocked_requests(now);
 }
 
-void LadderService::set_match(TimePoint now, const MatchId& match) {
-  const MatchId previous = std::exchange(match_, match);
-  if (match == previous) return;
-  end_time_ = now;
-  // The serial decreases only if all servers have lost their controls.
+void LadderService::set_match(const MatchId& match) {
+  match_ = match;
   const auto is_obsolete = [&](const auto& entry) {
-    return entry.second.match.get_index() < match.get_index() || match.serial < previous.serial;
+    return entry.second.match.get_index() < match.get_index();
   };
   for (auto& entry : tracks_) {
     if (is_obsolete(entry))

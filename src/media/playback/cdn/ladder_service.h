@@ -23,9 +23,8 @@ class LadderService {
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
                  const ChunkContext& context);
   void handle_timeout(TimePoint now);  // Call it several times a second.
-  // `match` is that of the controls. It discards the playlists of earlier matches. After its end,
-  // a playlist ends where the index says, or after a timeout if no leader records that.
-  void set_match(TimePoint now, const MatchId& match);
+  // `match` is that of the stream index. It discards the playlists of earlier matches.
+  void set_match(const MatchId& match);
   void reject_blocked_requests(const http::HttpResponse& response);
 
   [[nodiscard]] bool has_ended() const { return is_break(match_); }
@@ -59,7 +58,6 @@ class LadderService {
   [[nodiscard]] std::string format_rendition_reports(const std::string& own_directory) const;
 
   MatchId match_;
-  TimePoint end_time_;  // When match_ became a break.
   std::map<TrackId, TrackTimeline> timelines_;
   std::vector<CatalogTrack> renditions_;
   std::map<std::string, Track, std::less<>> tracks_;  // By directory, with the final slash.

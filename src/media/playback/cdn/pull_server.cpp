@@ -213,7 +213,7 @@ void PullServer::serve_resource(TimePoint arrival_time, const http::HttpRequest&
 
 void PullServer::apply_matches() {
   for (auto& [name, stream] : streams_) {
-    stream.set_match(posix::get_monotonic_time(), matches_.get_match(name));
+    stream.set_match(matches_.get_match(name));
   }
 }
 

@@ -19,8 +19,8 @@ constexpr double min_class_size = 8;
 constexpr std::array nat_classes{JoinClass::symmetric, JoinClass::port_restricted, JoinClass::cone};
 
 // A player whose rendition has no input moves to another one after its admission.
-bool has_input(const EdgeTrack& track) {
-  return track.get_stream_rate() > ByteRate{} || track.has_live_stream();
+bool is_admissible(const EdgeTrack& track) {
+  return track.may_admit && (track.get_stream_rate() > ByteRate{} || track.has_live_stream());
 }
 
 }  // namespace
@@ -114,7 +114,7 @@ std::size_t JoinQueue::get_waiting_count() const {
 std::size_t JoinQueue::get_admissible_count() const {
   std::size_t count = 0;
   for (const auto& [track_id, queues] : queues_)
-    count += has_input(*queues.track) ? queues.count_peers() : 0;
+    count += is_admissible(*queues.track) ? queues.count_peers() : 0;
   return count;
 }
 
@@ -123,7 +123,7 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
   const WaitingQueue::value_type* first = nullptr;
   for (const auto& [track_id, queues] : queues_) {
     const WaitingQueue& queue = queues.by_class.at(class_index);
-    if (queue.empty() || !has_input(*queues.track)) continue;
+    if (queue.empty() || !is_admissible(*queues.track)) continue;
     auto entry = queue.begin();
     // A freeze stops the players that rejoin, and not the restarts behind them.
     if (entry->first.priority == JoinPriority::rejoin &&
@@ -190,7 +190,7 @@ std::optional<double> JoinQueue::get_admitted_share(JoinClass join_class) const 
   const double admitted_count = context_.ledger.get_lease_count(join_class);
   double player_count = admitted_count;
   for (const auto& [track_id, queues] : queues_) {
-    if (!has_input(*queues.track)) continue;
+    if (!is_admissible(*queues.track)) continue;
     player_count +=
         static_cast<double>(queues.counted_peers.at(static_cast<std::size_t>(join_class)).size());
   }
@@ -290,7 +290,7 @@ std::uint32_t JoinQueue::get_open_class_mask(TimePoint now, ByteRate cost) const
 
 std::optional<std::uint32_t> JoinQueue::take_referral(const EdgeSession& session) {
   const std::uint32_t class_bit = 1U << static_cast<std::uint32_t>(session.join_class);
-  if (!referral_ || (referral_->class_mask & class_bit) == 0 || !has_input(*session.track))
+  if (!referral_ || (referral_->class_mask & class_bit) == 0 || !is_admissible(*session.track))
     return std::nullopt;
   const std::uint32_t site_id = referral_->site_id;
   referral_.reset();

@@ -111,10 +111,6 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       refusal = StreamError::ended;
   } else if (track != nullptr && update.is_leaving) {
     return track;
-  } else if (track != nullptr && track->stream != nullptr &&
-             (update.is_first_join || update.is_rejoining) &&
-             matches_.has_missed_start(track->stream->id, track->id)) {
-    sessions_.apply_event(now, peer, event::Dequeue{});  // Its lease would name an earlier match.
   } else if (const CatalogStream* successor = find_successor_stream(update)) {
     const std::uint64_t stream_id = derive_stream_id(successor->name);
     const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
@@ -152,8 +148,9 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   }
   if (awaits_catalog)
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
-  add_index_updates(context_, peer, update.index_requests, status);
-  compact_index_updates(update.index_requests, status);
+  const std::vector<IndexRequest> requests = complete_index_requests(update, status);
+  add_index_updates(context_, peer, requests, status);
+  compact_index_updates(requests, status);
   context_.send_message(peer, status);
   PlayerUpdate counts = update;
   remove_received_counts(counts, sessions_.get_session(peer).received_totals);
@@ -161,10 +158,11 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   return nullptr;
 }
 
-void PlayerService::handle_match_change(TimePoint now) {
-  matches_.handle_match_change(now);
-  for (const auto& [id, track] : context_.tracks.get_tracks())
+void PlayerService::follow_matches(TimePoint now) {
+  for (auto& [id, track] : context_.tracks.get_tracks()) {
+    track.may_admit = matches_.may_admit(track);
     release_stripes_of_earlier_match(now, track);
+  }
 }
 
 void PlayerService::release_stripes_of_earlier_match(TimePoint now, const EdgeTrack& track) {
@@ -180,15 +178,13 @@ void PlayerService::release_stripes_of_earlier_match(TimePoint now, const EdgeTr
 MatchId PlayerService::get_match(const PlayerUpdate& update) const {
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   if (!update.is_first_join && track != nullptr && track->stream != nullptr && !track->is_stopped)
-    return matches_.get_match(track->stream->id, track->id);
+    return context_.index->get_match(track->stream->id);
   const Catalog& catalog = catalog_.get_catalog();
   const CatalogStream* stream = update.is_first_join
                                     ? find_stream(catalog, update.stream_name)
                                     : find_stream_of_track(catalog, update.track_id);
-  if (stream == nullptr)
-    return matches_.get_match(derive_stream_id(get_stream_name(context_.config, update)),
-                              update.track_id);
-  return matches_.get_match(derive_stream_id(stream->name), stream->renditions.front().id);
+  return context_.index->get_match(derive_stream_id(
+      stream != nullptr ? stream->name : get_stream_name(context_.config, update)));
 }
 
 void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status) const {
@@ -198,6 +194,18 @@ void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status
   const SequenceNumber last_sequence = context_.index->find_last_chunk(track->id, *update.match);
   status.latest_sequence = last_sequence;
   status.expired_sequence = std::min(last_sequence, track->store.get_expired_sequence());
+}
+
+std::vector<IndexRequest> PlayerService::complete_index_requests(const PlayerUpdate& update,
+                                                                 const EdgeStatus& status) const {
+  std::vector<IndexRequest> requests = update.index_requests;
+  const Catalog& catalog = catalog_.get_catalog();
+  const CatalogStream* stream = find_stream(catalog, get_stream_name(context_.config, update));
+  if (status.stream_error == StreamError::ended && update.match && stream != nullptr &&
+      find_stream_of_track(catalog, update.track_id) == nullptr) {
+    requests.push_back({.track_id = stream->renditions.front().id, .position = live_position});
+  }
+  return requests;
 }
 
 const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& update) const {
@@ -302,17 +310,15 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   const bool is_provisional = context_.server.get_peer(peer).is_provisional;
   if (is_provisional) update.direct_mask &= session.direct_mask;
-  if (session.has_lease() || !update.is_home || is_provisional ||
-      !context_.rollout.admits_account(context_.server.get_peer(peer).id)) {
+  const bool is_outsider = !session.has_lease() && !is_provisional &&
+                           !context_.rollout.admits_account(context_.server.get_peer(peer).id);
+  if (session.has_lease() || !update.is_home || is_provisional || is_outsider) {
     sessions_.apply_event(now, peer, event::Dequeue{});
   } else {
     queue_.add_player(now, peer, update);
     if (!update.is_queued_elsewhere && !is_rehearsal_viewer(context_.server.get_peer(peer).id))
       real_queued_peers_.insert(peer);
-    if (queue_.find_next_player(now) == peer &&
-        !matches_.may_lack_break_chunks(*session.track, context_.origin_answer_time)) {
-      admit_player(now, peer);
-    }
+    if (queue_.find_next_player(now) == peer) admit_player(now, peer);
   }
 
   sessions_.apply_event(now, peer, event::Update{});
@@ -320,6 +326,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   switcher_.apply_limits(now, peer);
   EdgeStatus status = sessions_.make_status(now, peer);
   status.echoed_send_time = update.send_time;
+  // Its time on the CDN must not become skips.
+  status.is_outside_rollout |= is_outsider && (update.is_rejoining || update.has_log_position);
   if (session.has_lease()) {
     status.catalog = send_catalog_pages(peer, update.catalog_version);
     add_keys(context_, peer, *session.track, update, status);
@@ -444,16 +452,15 @@ void PlayerService::run_tick(TimePoint now) {
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   check_access_slice(now);
+  follow_matches(now);
   context_.surge.run_tick(now, context_.ledger.get_lease_count());
   switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
-    const EdgeTrack& track = *sessions_.get_session(*peer).track;
-    if (matches_.is_in_break(track) || !has_access(now, *peer)) {
+    if (!has_access(now, *peer)) {
       sessions_.apply_event(now, *peer, event::Dequeue{});
       continue;
     }
-    if (matches_.may_lack_break_chunks(track, context_.origin_answer_time)) break;
     admit_player(now, *peer);
     announce_status(now, *peer);
     announced_peers_.insert(*peer);

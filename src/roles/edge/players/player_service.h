@@ -22,7 +22,7 @@ class PlayerService {
   PlayerService(EdgeContext& context, const CatalogStore& catalog, const StreamIndex& index)
       : context_(context),
         catalog_(catalog),
-        matches_(context.config, index),
+        matches_(*context.config.matches, index),
         sessions_(context),
         allocator_(context, sessions_) {}
 
@@ -36,7 +36,8 @@ class PlayerService {
   void run_tick(TimePoint now);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
-  void handle_match_change(TimePoint now);
+  // Call after each change of the stream index.
+  void follow_matches(TimePoint now);
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
@@ -72,6 +73,9 @@ class PlayerService {
   [[nodiscard]] MatchId get_match(const PlayerUpdate& update) const;
   // The stripes of a new match would hide the end of its own from a player that has missed it.
   void release_stripes_of_earlier_match(TimePoint now, const EdgeTrack& track);
+  // A removed track has no record of the end of its match, so its players get that of another.
+  [[nodiscard]] std::vector<IndexRequest> complete_index_requests(const PlayerUpdate& update,
+                                                                  const EdgeStatus& status) const;
   // Tells a player the chunks of its match that it can no longer play.
   void add_match_end(const PlayerUpdate& update, EdgeStatus& status) const;
   // The stream that `update` names, if its track has left the catalog. Otherwise nullptr.

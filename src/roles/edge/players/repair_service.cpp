@@ -51,6 +51,19 @@ EdgeTrack* find_track_of_ended_match(EdgeContext& context, PeerIndex peer, Track
   return current.stream_id == match->stream_id && current.serial > match->serial ? track : nullptr;
 }
 
+// A player logs each chunk up to a repair's sequence or a refusal's `expired_sequence`, so neither
+// may follow the end of its match.
+SequenceNumber find_last_requestable_chunk(const EdgeContext& context, PeerIndex peer,
+                                           const EdgeSession& session,
+                                           const RepairRequest& request) {
+  std::optional<MatchId> match =
+      session.match ? session.match : context.server.get_peer(peer).match;
+  if (const std::optional<Lease> lease = parse_lease(request.lease)) match = lease->match;
+  const IndexRecord* span = context.index->get_chain(request.track_id).find_newest_record();
+  if (!match || span == nullptr || match->covers_match(span->match)) return live_position;
+  return context.index->find_last_chunk(request.track_id, *match);
+}
+
 }  // namespace
 
 void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
@@ -68,6 +81,8 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     return;
   }
   EdgeSession& session = sessions.get_session(peer);
+  last_sequence =
+      std::min(last_sequence, find_last_requestable_chunk(context, peer, session, request));
   track->sample_omitted_count += std::min(request.omitted_count, data_stripe_count);
   RepairRefusal refusal{
       .retry_after = repair_refusal_duration,

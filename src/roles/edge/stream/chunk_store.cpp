@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "wire/coding/erasure_code.h"
+#include "wire/index_query.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -67,12 +68,24 @@ void ChunkStore::remove_expired(TimePoint now) {
   while (!chunks_.empty() &&
          now - chunks_.begin()->second.get_origin_time() > settings_.playout_deadline) {
     expired_sequence_ = std::max(expired_sequence_, chunks_.begin()->first);
+    const std::pair expiry{chunks_.begin()->second.get_origin_time() + settings_.playout_deadline,
+                           chunks_.begin()->first};
+    if (expiries_.empty() ||
+        (expiry.first >= expiries_.back().first && expiry.second > expiries_.back().second))
+      expiries_.push_back(expiry);
     chunks_.erase(chunks_.begin());
   }
+  while (expiries_.size() > 1 && now - expiries_[1].first > max_expiry_age) expiries_.pop_front();
   for (auto& [sequence, chunk] : chunks_) {
     if (now - chunk.get_origin_time() <= parity_retention) break;
     chunk.release_parity_stripes();
   }
+}
+
+SequenceNumber ChunkStore::find_expired_sequence(TimePoint time) const {
+  const auto later =
+      std::ranges::upper_bound(expiries_, std::pair{time, SequenceNumber{UINT64_MAX}});
+  return later == expiries_.begin() ? SequenceNumber{} : std::prev(later)->second;
 }
 
 SequenceNumber ChunkStore::choose_start_sequence(TimePoint now) const {

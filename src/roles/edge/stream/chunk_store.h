@@ -1,6 +1,7 @@
 // An edge's recent chunks, with the parity stripes that it has computed for them.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -68,6 +69,9 @@ class ChunkStore {
     expired_sequence_ = std::max(expired_sequence_, sequence);
   }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
+  // The newest stored chunk whose deadline had passed at `time`. It is not set if there is none, or
+  // if `time` is over max_expiry_age ago and a later chunk has expired.
+  [[nodiscard]] SequenceNumber find_expired_sequence(TimePoint time) const;
   [[nodiscard]] Duration get_stream_time(TimePoint now) const {
     return latest_header_.origin_time + (now - latest_origin_time_);
   }
@@ -89,6 +93,7 @@ class ChunkStore {
   TimePoint latest_origin_time_;
   Duration clock_uncertainty_{};  // Of latest_origin_time_.
   SequenceNumber expired_sequence_;
+  std::deque<std::pair<TimePoint, SequenceNumber>> expiries_;  // By deadline. Both ascend.
   std::set<SequenceNumber> random_access_sequences_;
   SequenceNumber missing_sequence_;  // That set is complete after this chunk.
   TimePoint random_access_time_ = infinite_past;

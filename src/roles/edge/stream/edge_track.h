@@ -40,6 +40,7 @@ struct EdgeTrack {
   bool is_stopped = false;  // The catalog has named the track, and does not list it now.
   bool is_live = false;     // It is among its stream's renditions.
   bool has_been_live = false;
+  bool may_admit = false;        // MatchTracker::may_admit at the last tick or change of the index.
   TimePoint latest_origin_time;  // Of the newest chunk.
   ChunkStore store;
   StreamMeter meter;

@@ -20,13 +20,6 @@ TimePoint get_quorum_time(const OriginLink& link) {
   return link.answered_time - link.status.isolation_duration;
 }
 
-bool has_later_match(const IndexUpdate& update, const MatchId& match) {
-  return std::ranges::any_of(update.signed_records, [&](const Bytes& signed_bytes) {
-    const std::optional<SignedRecord> record = parse_record(signed_bytes);
-    return record && !match.covers_match(record->match);
-  });
-}
-
 }  // namespace
 
 OriginFollower::OriginFollower(const ClusterInfo& cluster, const std::vector<Address>& origins,
@@ -84,10 +77,8 @@ void OriginFollower::send_polls(TimePoint now) {
     const bool needs_relay =
         !has_source && is_heard(links[index]) && links[index].status.epoch == epoch_;
     has_source |= needs_relay;
-    for (auto& [track_id, track] : tracks_) {
-      // The leader ends no match before a chunk that an edge has reported.
-      if (!awaits_end_record(now, track_id)) track.proof = client_.get_publication_proof(track_id);
-      const PublicationProof& proof = track.proof;
+    for (const auto& [track_id, track] : tracks_) {
+      const PublicationProof proof = client_.get_publication_proof(track_id);
       OriginPoll poll{.kind = OriginClientKind::edge,
                       .needs_relay = needs_relay,
                       .latest_sequence = proof.sequence,
@@ -112,20 +103,7 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
   }
 }
 
-bool OriginFollower::awaits_end_record(TimePoint now, TrackId track_id) {
-  const auto track = tracks_.find(track_id);
-  if (matches_ == nullptr || track == tracks_.end()) return false;
-  EndRecordWait& wait = track->second.end_wait;
-  wait.update_state(now, index_.get_chain(track_id).find_newest_record(), *matches_,
-                    now - std::max(answered_time_, TimePoint{}));
-  return wait.is_active(now);
-}
-
 void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {
-  if (awaits_end_record(now, update.track_id) &&
-      !has_later_match(update, index_.get_chain(update.track_id).find_newest_record()->match)) {
-    return;
-  }
   if (!index_.apply_update(update, keys_.get_origin_keys())) return;
   // A new packager serves nothing until it has all pages.
   if (index_.get_chain(update.track_id, update.kind).find_missing_id().is_set())
@@ -139,8 +117,7 @@ void OriginFollower::exchange_index(TimePoint now, std::size_t link_index,
        ++index) {
     const IndexRequest request{status.track_id, chain_kinds[index],
                                status.checkpoints[index].record_id};
-    if (!awaits_end_record(now, status.track_id))
-      index_.add_checkpoint(request.track_id, request.kind, status.checkpoints[index]);
+    index_.add_checkpoint(request.track_id, request.kind, status.checkpoints[index]);
     IndexUpdate update = index_.make_update(request, max_message_size);
     if (!update.signed_records.empty()) client_.send_records(now, link_index, std::move(update));
   }
@@ -157,7 +134,6 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   listener_.handle_status(now, status);
   if (now - answered_time_ >= answer_timeout) has_caught_up_ = false;
   answered_time_ = std::max(answered_time_, quorum_time);
-  if (awaits_end_record(now, status.track_id)) return;
   // A new leader may still publish the chunks that it has inherited.
   if (status.role == OriginRole::leader && status.epoch == epoch_ && status.chain_end &&
       status.chain_end->sequence == status.published_sequence) {
@@ -190,8 +166,7 @@ bool OriginFollower::is_indexed(const ChunkHeader& header) const {
 }
 
 void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) {
-  if (!awaits_end_record(now, header.track_id))
-    index_.add_chunk(header.track_id, header.sequence, header.key_id);
+  index_.add_chunk(header.track_id, header.sequence, header.key_id);
   // Its span record was lost, and may end the match. The next poll fetches the record and the
   // chunk.
   if (!is_indexed(header)) {

@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "roles/edge/stream/end_record_wait.h"
 #include "transport/origin_client.h"
 #include "wire/catalog.h"
 #include "wire/stream_index.h"
@@ -41,8 +40,6 @@ class OriginFollower final : private OriginClientListener {
   void set_history_duration(Duration duration) { history_duration_ = duration; }
   // `index` is that of a previous process. Call it before any other method.
   void restore_index(StreamIndex index) { index_ = std::move(index); }
-  // Enables EndRecordWait. `matches` must outlive *this.
-  void set_match_table(const MatchTable& matches) { matches_ = &matches; }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);
@@ -78,8 +75,6 @@ class OriginFollower final : private OriginClientListener {
     Duration latest_age{};
     std::set<SequenceNumber> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
-    EndRecordWait end_wait;
-    PublicationProof proof;  // The last one from outside end_wait.
   };
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override;
@@ -89,7 +84,6 @@ class OriginFollower final : private OriginClientListener {
   void exchange_index(TimePoint now, std::size_t link_index, const OriginStatus& status);
   // False if the chunk may follow a span record that is newer than all of the index.
   [[nodiscard]] bool is_indexed(const ChunkHeader& header) const;
-  [[nodiscard]] bool awaits_end_record(TimePoint now, TrackId track_id);
   void add_catalog_tracks(TimePoint now);
   void send_polls(TimePoint now);
   void request_predecessors(TimePoint now, const ChunkHeader& header, Duration lifetime);
@@ -99,7 +93,6 @@ class OriginFollower final : private OriginClientListener {
   const TrustedKeys& keys_;
   OriginClient client_;
   StreamIndex index_;
-  const MatchTable* matches_ = nullptr;
   TimePoint poll_time_;
   TimePoint answered_time_ = infinite_past;
   TimePoint confirmation_time_ = infinite_past;

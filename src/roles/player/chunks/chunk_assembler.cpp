@@ -163,6 +163,7 @@ void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence
 
 void ChunkAssembler::release_chunks(TimePoint now) {
   if (is_paused_) return;
+  log_.advance_time(now);
   log_.resolve_ranges(stream_);
   while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
   }

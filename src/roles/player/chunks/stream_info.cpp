@@ -51,8 +51,6 @@ void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
   const bool has_key = std::ranges::count(keys_, header.key_id, &ContentKey::id) > 0;
   if (!missing_key_id_ && !has_key) missing_key_id_ = header.key_id;
   if (has_key) add_match_sequence(header.sequence);
-  if (header.sequence.get_epoch() == get_match_sequence().get_epoch())
-    keyless_sequence_ = std::max(keyless_sequence_, header.sequence);
   if (header.sequence > verified_sequence_) {
     verified_sequence_ = header.sequence;
     verified_origin_time_ = header.origin_time;

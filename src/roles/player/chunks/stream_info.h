@@ -76,20 +76,11 @@ class StreamInfo {
   [[nodiscard]] SequenceNumber get_confirmed_sequence() const {
     return std::max({latest_sequence_, edge_sequence_, verified_sequence_});
   }
-  // The highest chunk that is known to be in the session's match. A status or a direct stripe
-  // names no other chunk, and a status has the key of no other. A repair, a refusal or a fog node's
-  // stripe may be of a later match.
+  // The highest chunk that is known to be in the session's match. An edge's status, stripe or
+  // refusal names no other chunk, and a status has the key of no other. A fog node's stripe may be
+  // of a later match.
   [[nodiscard]] SequenceNumber get_match_sequence() const {
     return std::max(latest_sequence_, match_sequence_);
-  }
-  // True if a verified chunk follows get_match_sequence in its epoch. It may follow the match,
-  // because a player gets each key of an epoch and a match in advance.
-  [[nodiscard]] bool has_keyless_chunk() const {
-    const SequenceNumber known = get_match_sequence();
-    return std::ranges::any_of(
-        std::array{verified_sequence_, keyless_sequence_}, [&](SequenceNumber sequence) {
-          return sequence > known && sequence.get_epoch() == known.get_epoch();
-        });
   }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
   void add_expired_sequence(SequenceNumber sequence) {
@@ -135,7 +126,6 @@ class StreamInfo {
   SequenceNumber edge_sequence_;  // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
   SequenceNumber match_sequence_;
-  SequenceNumber keyless_sequence_;  // The highest verified chunk in the epoch of match_sequence_.
   std::vector<ContentKey> keys_;
   std::uint32_t newest_key_id_ = 0;
   std::optional<std::uint32_t> missing_key_id_;

@@ -37,12 +37,13 @@ void Subscription::release_overdue_chunks(TimePoint now) {
   SequenceNumber last_sequence;
   for (const auto& [sequence, chunk] : assembler_.get_chunks()) {
     if (chunk.header && sequence <= stream_.get_match_sequence() &&
-        stream_.get_deadlines().get_min_origin_time(sequence) <= now - settings_.playout_deadline) {
+        stream_.get_origin_time(*chunk.header).value_or(now) - stream_.get_clock_error() <=
+            now - settings_.playout_deadline) {
       last_sequence = sequence;
     }
   }
-  if (!last_sequence.is_set()) return;
   stream_.add_expired_sequence(last_sequence);
+  assembler_.hold_keyframes({UINT64_MAX});
   assembler_.release_chunks(now);
 }
 
@@ -65,7 +66,7 @@ std::optional<Stripe> Subscription::handle_edge_stripe(TimePoint now, EdgeConnec
   auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
   if (!stripe) return std::nullopt;
   edge.receive_time = now;
-  if (!stripe->header.is_repair) stream_.add_match_sequence(stripe->header.sequence);
+  stream_.add_match_sequence(stripe->header.sequence);
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.record_response();

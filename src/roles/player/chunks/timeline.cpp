@@ -120,6 +120,14 @@ bool Timeline::has_unreleased_chunks() const {
          (get_assembler().is_started() && !get_assembler().is_finished());
 }
 
+void Timeline::end_session(TimePoint now) {
+  for (Subscription* subscription : {find_previous(), &get_current()}) {
+    if (subscription != nullptr) subscription->release_overdue_chunks(now);
+  }
+  if (has_switched_ && find_previous() == nullptr && get_assembler().is_started())
+    log_.start_track(get_stream(), get_assembler().get_next_sequence());
+}
+
 void Timeline::end_match(TimePoint now) {
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().hold_keyframes({UINT64_MAX});
@@ -172,7 +180,6 @@ void Timeline::run_tick(TimePoint now) {
   });
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
-  log_.expire_hold(now, get_stream());
   if (find_previous() == nullptr) get_current().report_gap(now);
   if (!get_assembler().is_started()) start_time_ = now;
 }

@@ -35,6 +35,8 @@ class Timeline {
   void set_match_end(TimePoint now, SequenceNumber end_sequence);
   // Requires set_match_end.
   [[nodiscard]] bool has_unreleased_chunks() const;
+  // Plays or logs the overdue chunks, and leaves the log at the position of the last switch.
+  void end_session(TimePoint now);
   // Logs the remaining chunks of the match as skips.
   void end_match(TimePoint now);
   // See PlaybackLog::update_index.

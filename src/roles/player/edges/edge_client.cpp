@@ -243,8 +243,11 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   // The log of skips goes on while the player waits.
   if (lease_.has_ended() && status.stream_error != StreamError::ended)
     timeline_.get_current().handle_status(now, status, rtt);
+  // An edge that has restarted in a break does not know whether the next match has started.
+  const bool is_break_uncontested = timeline_.get_log().is_between_matches() &&
+                                    status.is_unavailable && status.overflow_url.empty();
   if ((lease_.has_unreported_end() || !status.is_admitted) &&
-      status.stream_error == StreamError::none)
+      status.stream_error == StreamError::none && !is_break_uncontested)
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
     if (!status.lease.empty()) lease_.accept_queue_lease(status.lease);
@@ -516,7 +519,8 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
       (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
       (is_home &&
        (progress_age > stall_timeout || timeline_.get_assembler().is_near_deadline() ||
-        !timeline_.get_assembler().is_started() || timeline_.get_stream().get_missing_key_id()));
+        !timeline_.get_assembler().is_started() || timeline_.get_stream().get_missing_key_id() ||
+        timeline_.get_log().has_early_skips()));
   return is_stalled && (is_home || edge.is_usable(now)) &&
          now - edge.get_request_time() >
              std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
@@ -679,6 +683,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
   update.is_first_join = !lease_.is_active() && !lease_.has_ended();
   if (update.is_first_join) {
     update.running_duration = now - start_time_;
+    update.has_log_position = timeline_.get_log().has_position();
     update.queue_lease = lease_.get_queue_bytes();
   }
   update.index_requests = timeline_.make_index_requests();

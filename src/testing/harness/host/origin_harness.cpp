@@ -105,7 +105,7 @@ void OriginHarness::feed_frame(origin::Origin& origin, const NodeHost& host, Tim
 }
 
 void OriginHarness::handle_sealed_chunk(TimePoint /*now*/, const origin::SealedChunk& chunk) {
-  recorder_.record_key_use({chunk.header.track_id, chunk.header.key_id, frame_time_});
+  recorder_.record_key_use({chunk.header.track_id, chunk.header.key_id, chunk.header.sequence});
   auto& payloads = sealed_payloads_[chunk.header.track_id];
   payloads[chunk.header.sequence].assign(chunk.payload.begin(), chunk.payload.end());
   if (payloads.size() > max_sealed_payload_count) payloads.erase(payloads.begin());
@@ -120,6 +120,15 @@ void OriginHarness::handle_published_chunk(TimePoint /*now*/, TrackId track_id,
     recorder_.record_published_chunk(time, sequence, entry->second, track_id);
   } else {
     inherited_publications_.push_back({track_id, sequence, time});
+  }
+}
+
+// The commit is dated by the previous frame, so no node can have received the record earlier.
+void OriginHarness::handle_committed_spans(TimePoint /*now*/, const RecordChain& spans) {
+  for (const auto& [id, span] : spans.get_records()) {
+    if (!committed_span_ids_.emplace(span.track_id, id).second) continue;
+    recorder_.record_committed_span(
+        {span.track_id, id, span.first_sequence, span.match.serial, frame_time_});
   }
 }
 
@@ -159,9 +168,10 @@ std::optional<ByteView> OriginHarness::read_payload(const origin::Origin& origin
   if (!sealed_chunk) return std::nullopt;
   const std::optional<ChunkHeader> header = parse_chunk_header(*sealed_chunk);
   if (!header || header->sequence != sequence) return std::nullopt;
-  const std::optional<ChunkContent> content =
-      open_chunk(*sealed_chunk,
-                 plan_.origin_keys->derive_content_key(header->track_id, header->key_id), buffer_);
+  const std::optional<ChunkContent> content = open_chunk(
+      *sealed_chunk,
+      plan_.get_origin_keys(checker::never).derive_content_key(header->track_id, header->key_id),
+      buffer_);
   return content ? std::optional{content->payload} : std::nullopt;
 }
 

@@ -52,6 +52,7 @@ class OriginHarness final : private origin::OriginObserver {
   };
   void handle_sealed_chunk(TimePoint now, const origin::SealedChunk& chunk) override;
   void handle_published_chunk(TimePoint now, TrackId track_id, SequenceNumber sequence) override;
+  void handle_committed_spans(TimePoint now, const RecordChain& spans) override;
   void feed_frame(origin::Origin& origin, const NodeHost& host, TimePoint now,
                   std::size_t frame_index);
   void record_inherited_chunks(const origin::Origin& origin);
@@ -67,6 +68,7 @@ class OriginHarness final : private origin::OriginObserver {
   std::map<std::pair<NodeIndex, TrackId>, std::size_t> next_frame_indices_;
   std::map<TrackId, std::map<SequenceNumber, Bytes>> sealed_payloads_;
   std::vector<Publication> inherited_publications_;  // Sealed by an origin of another shard.
+  std::set<std::pair<TrackId, RecordId>> committed_span_ids_;
   checker::RunTime frame_time_{};
   Bytes buffer_;
 };

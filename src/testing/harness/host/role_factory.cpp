@@ -48,9 +48,9 @@ Config create_node_config(const RunPlan& plan, Incarnation incarnation) {
 template <typename Config>
 Config create_server_config(const RunPlan& plan, Incarnation incarnation) {
   auto config = create_node_config<Config>(plan, incarnation);
-  config.keys = std::is_same_v<Config, origin::OriginConfig>
-                    ? plan.origin_keys
-                    : std::make_shared<const KeyRing>(plan.origin_keys->remove_signing_seeds());
+  const KeyRing& keys = plan.get_origin_keys(incarnation.start_time);
+  config.keys = std::make_shared<KeyRing>(
+      std::is_same_v<Config, origin::OriginConfig> ? keys : keys.remove_signing_seeds());
   const Duration offset = launch_wall_time - get_clock_origin(plan, incarnation);
   config.get_wall_clock_offset = [offset] { return offset; };
   config.verify_viewer_token = tokens::create_viewer_token_verifier(create_token_policy(plan));

@@ -15,6 +15,7 @@ struct Incarnation {
   NodeIndex node = 0;
   std::uint32_t start_index = 0;    // Earlier starts of the node.
   std::uint32_t session_index = 0;  // Players: checker::Account::index.
+  checker::RunTime start_time{};
 };
 
 // The node's clock is the harness's clock plus this value, which differs at every start.

@@ -28,6 +28,10 @@ std::vector<ControlAction> list_actions(const checker::ControlCommand& command) 
       return {is_undo ? cancel_drain : start_drain};
     case checker::ControlKind::freeze_joins:
       return {is_undo ? resume_joins : freeze_joins};
+    case checker::ControlKind::set_rollout:
+      return {is_undo ? reset_rollout : set_rollout};
+    case checker::ControlKind::rotate:
+      return {};  // See RunPlan::get_origin_keys.
   }
   return {};
 }
@@ -73,7 +77,10 @@ void ServerMachine::start_replica(const ServerConfig& config, Node& role, TimePo
       scheduler::apply_controls(*scheduler, controls);
     }
   };
+  if (const auto* origin = dynamic_cast<const origin::Origin*>(&role))
+    replica_config.get_committed_matches = [origin] { return origin->get_committed_matches(); };
   clock_origin_ = clock_origin;
+  keys_ = std::const_pointer_cast<KeyRing>(config.keys);
   replica_ = std::make_unique<ControlReplica>(std::move(replica_config), role, *this,
                                               static_cast<ControlStorage&>(*this),
                                               static_cast<ReplicaDriver&>(*this), now);
@@ -112,8 +119,7 @@ void ServerMachine::execute_command(TimePoint now, const Action& action) {
            other.is_undo == (action.kind == ActionKind::end_event);
   });
   for (const ControlAction control_action : list_actions(*command)) {
-    if (is_action_for_role(control_action, node_role_) ||
-        (control_action == ControlAction::end_match && node_role_ == Role::origin)) {
+    if (is_action_for_role(control_action, node_role_)) {
       submit_request(now, static_cast<std::uint32_t>(command - commands.begin()), control_action);
     }
   }
@@ -130,12 +136,16 @@ void ServerMachine::submit_request(TimePoint now, std::uint32_t command_index,
       request.ids.insert(get_fog_node_id(plan_.world, target.node));
     }
   }
+  if (action == ControlAction::set_rollout)
+    request.fraction = 1 - plan_.get_scenario().events[command.event_index].fraction;
   request = assign_version(std::move(request), predict_control_basis(plan_, command_index));
-  SignedControl control =
-      sign_request(derive_control_secret(plan_.signing_seed), nlohmann::json(request).dump());
-  const auto record_receipt = [this, command_index](TimePoint time, bool is_confirmed) {
+  SignedControl control = sign_request(
+      derive_control_secret(plan_.get_origin_keys(command.time).get_active().signing_seed.value()),
+      nlohmann::json(request).dump());
+  const auto record_receipt = [this, command_index, serial = request.match_serial](
+                                  TimePoint time, bool is_confirmed) {
     recorder_.record_control_receipt(
-        {plan_.to_run_time(time - clock_origin_), node_, command_index, is_confirmed});
+        {plan_.to_run_time(time - clock_origin_), node_, command_index, is_confirmed, serial});
   };
   record_receipt(now, /*is_confirmed=*/false);
   // A server that has only the fleet's control cannot pass on the match's.
@@ -149,6 +159,9 @@ void ServerMachine::submit_request(TimePoint now, std::uint32_t command_index,
 }
 
 void ServerMachine::handle_timeout(TimePoint now) {
+  const KeyRing& keys = plan_.get_origin_keys(plan_.to_run_time(now - clock_origin_));
+  if (keys.get_version() != keys_->get_version())
+    *keys_ = node_role_ == Role::origin ? keys : keys.remove_signing_seeds();
   if (now >= task_end_time_.value_or(infinite_future)) {
     const TaskCompletion complete_task = tasks_.front()();
     tasks_.pop_front();

@@ -48,6 +48,7 @@ class ServerMachine final : public NodeProxy, ReplicaDriver, ControlStorage {
   StoredControls previous_controls_ = stored_controls_;  // What a stale disk has.
   StreamIndex stored_index_;
   Duration clock_origin_{};
+  std::shared_ptr<KeyRing> keys_;  // Of the running process.
   std::unique_ptr<ControlReplica> replica_;
   std::deque<ReplicaTask> tasks_;
   std::optional<TimePoint> task_end_time_;  // Of the first task, once it has started.

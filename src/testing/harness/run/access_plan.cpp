@@ -41,7 +41,8 @@ void add_commands(const World& world, std::uint16_t event_index, AccountTimeline
                                   .event_index = event_index};
   const checker::RunTime undo_time =
       event.duration_s > 0 ? command.time + from_seconds(event.duration_s) : checker::never;
-  if (command.kind != ControlKind::end_match && command.kind != ControlKind::freeze_joins) {
+  if (command.kind == ControlKind::revoke_accounts || command.kind == ControlKind::revoke_nodes ||
+      command.kind == ControlKind::drain) {
     for (const NodeIndex node : list_control_targets(world, event_index)) {
       command.targets.push_back(accounts.get_account(node, command.time));
       if (command.kind == ControlKind::revoke_accounts) continue;
@@ -58,6 +59,27 @@ void add_commands(const World& world, std::uint16_t event_index, AccountTimeline
 }
 
 }  // namespace
+
+std::map<checker::RunTime, KeyRing> plan_key_rings(const scenario::Scenario& scenario,
+                                                   const KeyRing& first_ring) {
+  std::multimap<double, double> durations_s;  // By start.
+  for (const scenario::Event& event : scenario.events) {
+    if (event.kind == scenario::EventKind::control && event.action == scenario::ControlKind::rotate)
+      durations_s.emplace(event.at_s, event.duration_s);
+  }
+  std::map<checker::RunTime, KeyRing> rings{{-checker::never, first_ring}};
+  for (const auto& [start_s, duration_s] : durations_s) {
+    const auto& [previous_time, previous] = *rings.rbegin();
+    const checker::RunTime start = std::max(from_seconds(start_s), previous_time + 1us);
+    const Duration step_duration = std::max(1us, from_seconds(duration_s / 2));
+    const KeyRing staged = previous.stage_generation(derive_key(previous.get_secret(), "secret"),
+                                                     derive_key(previous.get_secret(), "seed"));
+    rings.emplace(start, staged);
+    rings.emplace(start + step_duration, staged.activate_generation());
+    rings.emplace(start + 2 * step_duration, staged.activate_generation().retire_generations());
+  }
+  return rings;
+}
 
 void describe_access(const World& world, const std::vector<Action>& actions,
                      checker::RunDescription& description) {

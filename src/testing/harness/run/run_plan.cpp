@@ -250,6 +250,7 @@ RunPlan::RunPlan(scenario::Scenario scenario, RunOptions run_options)
       stream_buffer(compute_stream_buffer(get_scenario(), options.warm_up)),
       cluster_secret(expand_test_seed(derive_seed(get_scenario().seed, RandomPurpose::secret, 0))),
       signing_seed(expand_test_seed(derive_seed(get_scenario().seed, RandomPurpose::secret, 1))),
+      key_rings(plan_key_rings(get_scenario(), *make_key_ring(cluster_secret, signing_seed))),
       cluster(create_cluster(*this)),
       prefix_table(std::make_shared<PrefixTable>(world.create_prefix_table())),
       description(describe_run(*this)),

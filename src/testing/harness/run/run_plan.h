@@ -49,6 +49,11 @@ class RunPlan {
   }
   // The end of the outage that a begin_event action starts.
   [[nodiscard]] checker::RunTime get_event_end(const Action& action) const;
+  // The content of the origins' key files at `time`. All servers read each step of a rotation at
+  // once.
+  [[nodiscard]] const KeyRing& get_origin_keys(checker::RunTime time) const {
+    return std::prev(key_rings.upper_bound(time))->second;
+  }
 
   const RunOptions options;
   const World world;
@@ -58,7 +63,7 @@ class RunPlan {
   // Test keys: they derive from the scenario's seed.
   const Key256 cluster_secret;
   const Key256 signing_seed;
-  const std::shared_ptr<const KeyRing> origin_keys = make_key_ring(cluster_secret, signing_seed);
+  const std::map<checker::RunTime, KeyRing> key_rings;  // By the time from which each is in use.
   const std::shared_ptr<const ClusterInfo> cluster;
   const std::shared_ptr<const PrefixTable> prefix_table;
   const checker::RunDescription description;

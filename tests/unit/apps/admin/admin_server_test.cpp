@@ -53,7 +53,7 @@ struct FakeEdge final : edge::Edge {
   void set_site_list(Bytes /*signed_list*/) override {}
   void set_overflow_url(std::optional<std::string> /*url*/) override {}
   void set_rollout(double /*fraction*/) override {}
-  void handle_match_change() override {}
+  [[nodiscard]] MatchTable get_committed_matches() const override { return {}; }
   [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
     return {};
   }

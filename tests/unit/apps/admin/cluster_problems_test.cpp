@@ -192,9 +192,7 @@ TEST_F(ClusterProblemsTest, OneStoppedStreamOfSeveralIsCriticalUnlessItsMatchHas
        {{"origin_track_input_has_video", {1}}, {"origin_track_input_bytes_per_second", {5e5}}}}};
   EXPECT_THAT(get_titles(), ElementsAre("Stream final has no video"));
   EXPECT_EQ(get_problems().at(0).severity, ProblemSeverity::critical);
-  for (std::uint32_t id = 0; id < site_count; ++id) {
-    get_reply(Role::edge, id).status->controls.matches.end_match("final");
-  }
+  get_reply(Role::origin, 0).status->committed_matches.end_match("final");
   EXPECT_THAT(get_titles(), IsEmpty());
 }
 

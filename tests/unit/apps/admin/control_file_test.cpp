@@ -23,7 +23,6 @@ using testing::IsEmpty;
 nlohmann::json format_released_state(const ControlState& state, bool has_serials) {
   nlohmann::json json = state;
   json["ended_streams"] = state.controls.matches.list_ended_streams();
-  json.erase("break_starts");
   if (!has_serials) json.erase("match_serials");
   return json;
 }
@@ -37,6 +36,7 @@ nlohmann::json format_without_versions(const Controls& controls) {
 MatchTable make_matches(std::uint32_t serial) {
   MatchTable matches;
   matches.set_serial("main", serial);
+  if (serial == 1) matches.end_migrated_match("main");
   return matches;
 }
 

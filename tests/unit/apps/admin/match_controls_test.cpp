@@ -40,16 +40,31 @@ class MatchControlsTest : public testing::Test {
   std::vector<ServerStatus> edges{{.name = {Role::edge, 0}}, {.name = {Role::edge, 1}}};
 };
 
-TEST_F(MatchControlsTest, FleetIdlesOnlyOnceEveryMatchHasEndedOnEveryEdge) {
-  edges[0].controls.matches.end_match("derby");
+TEST_F(MatchControlsTest, FleetIdlesOnlyOnceTheEndOfEveryMatchIsCommitted) {
+  origin.controls.matches.end_match("derby");
+  for (ServerStatus& edge : edges) edge.controls.matches.end_match("derby");
   EXPECT_THAT(plan_actions(end_match, "final"), ElementsAre(end_match));
   EXPECT_THAT(format_match_summary(summarize_matches(make_replies())),
-              HasSubstr("derby: ended only on 1 of 2 edges"));
-  edges[1].controls.matches.end_match("derby");
+              HasSubstr("derby: end pending"));
+  origin.committed_matches.end_match("derby");
   EXPECT_THAT(plan_actions(end_match, "final"), ElementsAre(end_match, idle_fleet));
-  EXPECT_THAT(plan_actions(start_match, "derby"), ElementsAre(wake_fleet, start_match));
+  EXPECT_THAT(plan_actions(start_match, "derby"), ElementsAre(start_match, wake_fleet));
   EXPECT_THAT([&] { return plan_actions(idle_fleet, ""); },
               ThrowsMessage<std::invalid_argument>(HasSubstr("final has not ended")));
+  origin.controls.matches.start_match("derby");
+  EXPECT_THAT(plan_actions(end_match, "final"), ElementsAre(end_match));
+  EXPECT_THAT(format_match_summary(summarize_matches(make_replies())),
+              HasSubstr("derby: start pending"));
+}
+
+TEST_F(MatchControlsTest, EdgesReportTheStateWhileNoOriginAnswers) {
+  const auto format_edge_summary = [&] {
+    return format_match_summary(summarize_matches({{.status = edges[0]}, {.status = edges[1]}}));
+  };
+  for (ServerStatus& edge : edges) edge.controls.matches.end_match("derby");
+  EXPECT_THAT(format_edge_summary(), HasSubstr("derby: end pending"));
+  for (ServerStatus& edge : edges) edge.committed_matches.end_match("derby");
+  EXPECT_THAT(format_edge_summary(), HasSubstr("derby: ended"));
 }
 
 TEST_F(MatchControlsTest, RejectsAnOmittedOrUnknownStream) {
@@ -81,24 +96,22 @@ TEST_F(MatchControlsTest, RepeatedSwitchKeepsThePreferredEncoderWhileThatSends) 
 }
 
 TEST_F(MatchControlsTest, FleetDoesNotIdleWhileTheMatchesAreUnknown) {
-  for (const ServerStatus& status : {origin, edges[0]}) {
-    EXPECT_THAT([&] { return plan_match_control({.action = idle_fleet}, {{.status = status}}); },
-                ThrowsMessage<std::invalid_argument>(HasSubstr("a match may be running")));
-  }
+  EXPECT_THAT([&] { return plan_match_control({.action = idle_fleet}, {{.status = edges[0]}}); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("a match may be running")));
 }
 
 TEST_F(MatchControlsTest, FindsAMatchThatStartedWhileTheFleetWasIdled) {
   const ServerReply scheduler{
       .status = ServerStatus{.name = {Role::scheduler, 0}, .controls = {.is_fleet_idle = true}}};
-  for (const char* name : {"derby", "final"}) edges[0].controls.matches.end_match(name);
+  for (const char* name : {"derby", "final"}) origin.committed_matches.end_match(name);
   EXPECT_FALSE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
-  edges[0].controls.matches.start_match("final");
+  origin.controls.matches.set_serial("final", 2);
   EXPECT_TRUE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
 }
 
-TEST_F(MatchControlsTest, StatesAreUnknownWithoutEdgesAndSchedulers) {
+TEST_F(MatchControlsTest, FleetStateIsUnknownWithoutSchedulers) {
   EXPECT_EQ(format_match_summary(summarize_matches({{.status = origin}})),
-            "Match     derby: unknown\nMatch     final: unknown\nFleet     unknown\n");
+            "Match     derby: started\nMatch     final: started\nFleet     unknown\n");
 }
 
 }  // namespace

@@ -120,7 +120,7 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   void start_packager(std::uint32_t match_serial = 0) {
     packagers.emplace_back().set_renditions({{.id = {0}, .mean_rate = Bitrate::from_mbps(4)},
                                              {.id = {1}, .mean_rate = Bitrate::from_mbps(1)}});
-    packagers.back().set_match(get_time(), {.serial = match_serial});
+    packagers.back().set_match({.serial = match_serial});
     std::erase_if(cue_readers,
                   [&](const auto& entry) { return entry.first.first + 1 >= packagers.size(); });
   }
@@ -144,7 +144,7 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   void set_match(std::uint32_t match_serial) {
     start_span(match_serial);
     for (std::size_t index = 0; index < packagers.size(); ++index) {
-      packagers[index].set_match(get_time(), match);
+      packagers[index].set_match(match);
       if (index == isolated_index) continue;
       for (const std::uint16_t id : {0, 1}) deliver_timeline(index, {id});
       packagers[index].handle_timeout(get_time());
@@ -534,7 +534,7 @@ TEST_P(LadderServiceTest, APackagerThatHasMissedTheBreakServesNothingFromBeforeT
   const Duration start_time = get_wall_time();
   start_span(2);
   run_for(7s);
-  packagers[0].set_match(get_time(), match);
+  packagers[0].set_match(match);
   replay_log(0, 10s);
   EXPECT_GT(read_positions("0/").begin()->second.date, format_hls_date(start_time - 300ms));
 }
@@ -569,8 +569,10 @@ TEST_P(LadderServiceTest, AnOutageOfOnePackagerGivesNoNameOtherMedia) {
 TEST_P(LadderServiceTest, PackagersThatEndAtDifferentFramesGiveNoNameOtherMedia) {
   start_packager();
   run_for(11s);
-  for (LadderService& packager : packagers) {  // No leader records the end.
-    packager.set_match(get_time(), {.serial = 1});
+  for (LadderService& packager :
+       packagers) {  // The tracks leave the catalog without an end record.
+    packager.set_renditions({});
+    packager.set_match({.serial = 1});
     run_for(400ms);
   }
   run_for(3s);
@@ -754,11 +756,14 @@ TEST_P(LadderServiceTest, APackagerThatLagsAtTheEndOfTheMatchServesAllOfIt) {
   EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
 }
 
-TEST_P(LadderServiceTest, ThePlaylistEndsIfNoLeaderReportsTheEndOfTheMatch) {
+TEST_P(LadderServiceTest, OnlyARemovedTrackEndsWithoutItsOwnRecord) {
   run_for(10s);
   isolated_index = 0;
-  packagers[0].set_match(get_time(), {.serial = 1});
+  packagers[0].set_match({.serial = 1});
   run_for(4s);
+  EXPECT_THAT(get_resource("0/media.m3u8"), Not(HasSubstr("#EXT-X-ENDLIST")));
+  packagers[0].set_renditions({{.id = {1}, .mean_rate = Bitrate::from_mbps(1)}});
+  run_for(1s);
   EXPECT_THAT(get_resource("0/media.m3u8"), HasSubstr("#EXT-X-ENDLIST"));
 }
 

@@ -13,6 +13,8 @@ TEST(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsT
   IdleListener listener;
   const TimePoint now{1s};
   EdgeContext context{make_edge_config(), network, listener, now};
+  const StreamIndex index;
+  context.index = &index;
   PlayerSessions sessions{context};
   const PeerIndex peer = 0;
   open_viewer_channel(now, context, network, peer);

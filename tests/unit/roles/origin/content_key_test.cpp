@@ -18,7 +18,8 @@ class ContentKeyTest : public testing::Test {
   std::uint32_t seal_chunk_at(Duration time) {
     const Bytes payload(188);
     ChunkHeader header;
-    (void)sealer->seal_draft(TimePoint{time}, {.payload = payload}, header);
+    (void)sealer->seal_draft(TimePoint{time}, {.payload = payload},
+                             config.matches->get_match("main"), header);
     return header.key_id;
   }
 
@@ -78,7 +79,9 @@ TEST(RestartKeyTest, LoneOriginKeepsItsKeyOnlyWithinAMatch) {
 
 TEST_F(ContentKeyTest, StandbyKeepsAKeyBelowThatOfTheWallClock) {
   sealer->observe_key(TimePoint{10h}, 70);
-  sealer->continue_match({});
+  sealer->continue_match();
+  const IndexRecord span{.match = config.matches->get_match("main"), .key_id = 70};
+  sealer->inherit_key(&span);
   EXPECT_EQ(seal_chunk_at(10h), 70);
   EXPECT_EQ(seal_chunk_at(10h + 5min), 71);
 }
@@ -105,6 +108,40 @@ TEST(StandbyKeyTest, FailoverAtTheEndOfAMatchChangesTheKey) {
   cluster.run_for(6s);
   const auto chunks = cluster.get_published_chunks();
   EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id + 2);
+}
+
+// The standby commits the break before its first chunk, so that span names the key of the match
+// too.
+TEST(StandbyKeyTest, KeyOfAMatchSealsNoChunkOfABreakThatStartsWithoutInput) {
+  TestCluster cluster{{.origin_count = 3, .edge_count = 1, .input_rate = Bitrate::from_mbps(1)}};
+  cluster.run_for(6s);
+  const std::size_t sealed_count = cluster.sealed_chunks.size();
+  while (cluster.sealed_chunks.size() == sealed_count) cluster.run_for(100us);
+  cluster.run_for(50ms);
+  cluster.matches->end_match("main");
+  const auto has_break = [&] {
+    return cluster.get_host(cluster.get_leader_index())
+        .origin->get_committed_matches()
+        .has_ended("main");
+  };
+  while (!has_break()) cluster.run_for(100us);
+  cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+  *cluster.matches = {};  // The standbys lack the request.
+  cluster.run_for(6s);
+  EXPECT_TRUE(has_break());
+  const auto chunks = cluster.get_published_chunks();
+  EXPECT_GE(chunks.back()->header.key_id, chunks.front()->header.key_id + 2);
+}
+
+TEST(MatchSerialTest, OriginWithoutItsControlsContinuesTheSerialOfTheIndex) {
+  TestCluster cluster{{.origin_count = 1}};
+  cluster.matches->set_serial("main", 4);
+  cluster.run_for(4s);
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  *cluster.matches = {};
+  cluster.start_node(0);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_host(0).origin->get_committed_matches().get_match("main").serial, 4);
 }
 
 TEST(StandbyKeyTest, RollingRestartDoesNotProlongTheKey) {

@@ -59,7 +59,7 @@ class SealedStream {
  private:
   void seal_draft(const ChunkDraft& draft) {
     ChunkHeader header{.declared_mean_rate = declared_rate};
-    chunks.push_back(sealer_->seal_draft({}, draft, header));
+    chunks.push_back(sealer_->seal_draft({}, draft, {}, header));
   }
 
   OriginConfig config_;

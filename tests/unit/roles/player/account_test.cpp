@@ -17,10 +17,6 @@ TestNode& add_player(SmallCluster& cluster, const std::string& account) {
   return player;
 }
 
-std::string make_jwt(const std::string& subject) {
-  return "e30." + encode_base64url(to_byte_view(R"({"sub":")" + subject + R"("})")) + ".signature";
-}
-
 bool is_playing(SmallCluster& cluster, const TestNode& player) {
   const int played_count = player.played_count;
   cluster.run_for(1s);

@@ -33,7 +33,7 @@ class BrowserSetupTest : public testing::Test, private Network, private PlayerOu
   PlayerHooks hooks;
   Random random{Key256{}};
   StreamInfo stream{cluster.settings, TrackId{}};
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   ChunkAssembler assembler{cluster, hooks, stream, log};
   FogSources sources{cluster.settings, *this, random, stream, assembler};
 

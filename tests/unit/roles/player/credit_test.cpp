@@ -127,7 +127,7 @@ TEST_P(MatchEndCreditTest, NextSessionRepeatsUncreditedReports) {
     }
   }
   cluster.run_for(20s);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(50s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   expect_full_credit();

@@ -191,7 +191,7 @@ class EpochEndTest : public DeadlineTest {
   TestNode output{cluster, {}};
   StreamInfo stream{info->settings, TrackId{}};
   PlayerHooks hooks;
-  PlaybackLog log{output};
+  PlaybackLog log{output, Settings{}.playout_deadline};
   ChunkAssembler assembler{*info, hooks, stream, log};
   EdgeStatus status;
   TestIndex index{{}};

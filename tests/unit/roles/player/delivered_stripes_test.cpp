@@ -103,7 +103,7 @@ class DeliveredStripesTest : public testing::Test, public PlayerOutput {
   bool has_dense_errors = false;  // A corrupt stripe is random data.
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   Timeline timeline{cluster, hooks, network, random, log};
   std::vector<SequenceNumber> played;
   std::vector<SequenceNumber> skipped;

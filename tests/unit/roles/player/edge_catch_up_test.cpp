@@ -53,7 +53,7 @@ TEST_F(EdgeCatchUpTest, NewViewerWaitsDespiteAnOutdatedRevocationOrBreak) {
   TestNode& restored = cluster.add_viewer("", "restored");
   expect_no_access(restored);
   cluster.run_for(5s);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(5s);
   EXPECT_TRUE(restored.notices.contains(PlayerNotice::waiting));
   for (const PlayerNotice notice :
@@ -61,7 +61,7 @@ TEST_F(EdgeCatchUpTest, NewViewerWaitsDespiteAnOutdatedRevocationOrBreak) {
     EXPECT_FALSE(restored.notices.contains(notice));
   }
   get_edge().set_revoked_viewers({});
-  cluster.advance_match("main");
+  cluster.advance_match("main", 1);
   complete_catch_up();
   EXPECT_GT(restored.played_count, 0);
 }

@@ -43,7 +43,7 @@ TEST(EdgeChoiceTest, HedgesAtEdgesWithAnOpenChannelIfThePreferredOnesHaveNone) {
   const PlayerLease lease{settings, identity, node};
   const ClusterInfo info;
   const PlayerHooks hooks;
-  PlaybackLog log{node};
+  PlaybackLog log{node, Settings{}.playout_deadline};
   const Timeline timeline{info, hooks, node, random, log};
   EdgeSet edges{sites, identity, node, lease, timeline};
   node.filter_datagram = [&](const Address& source, Bytes& datagram) {

@@ -48,7 +48,7 @@ class EpochCrossingTest : public testing::TestWithParam<bool>, public PlayerOutp
   RecordingNetwork network_;
   Random random_{expand_test_seed(1)};
   TestIndex index_{{}};
-  PlaybackLog log_{*this};
+  PlaybackLog log_{*this, Settings{}.playout_deadline};
   Timeline timeline_{cluster_, hooks_, network_, random_, log_};
 };
 

@@ -78,10 +78,11 @@ TEST(InterruptionTest, ReportsAGapAfterChunksThatPlayWhileItWaitsToRejoin) {
   EXPECT_GT(std::stoull(player.notices.at(PlayerNotice::gap)), player.last_sequence.value);
 }
 
-TEST(InterruptionTest, LogsCorruptChunksWhileNoEdgeIsReachable) {
+TEST(InterruptionTest, ReportsAGapForCorruptChunksUntilAnEdgeNamesThem) {
   static bool is_chunk_valid;
   is_chunk_valid = true;
   SmallCluster cluster{{}, 100, 24};
+  const TestNode& reference = cluster.add_player();
   TestNode& player = cluster.add_player(
       false, {.verify_chunk = [](ByteView, const Key256&) { return is_chunk_valid; }});
   cluster.run_for(4s);
@@ -90,7 +91,12 @@ TEST(InterruptionTest, LogsCorruptChunksWhileNoEdgeIsReachable) {
   cluster.run_for(1s);
   player.filter_datagram = [](const Address&, Bytes&) { return false; };
   cluster.run_for(3s);
-  EXPECT_GE(player.skipped_count, 18);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
+  EXPECT_LT(player.skipped_count, 18);  // Unverified stripes do not show that the match goes on.
+  player.filter_datagram = nullptr;
+  is_chunk_valid = true;
+  cluster.run_for(5s);
+  EXPECT_EQ(player.played_count + player.skipped_count, reference.played_count);
 }
 
 TEST(InterruptionTest, RepeatsTheLeaveMessagesThatWereLostWhileUdpWasBlocked) {

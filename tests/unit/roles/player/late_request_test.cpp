@@ -35,7 +35,7 @@ class LateRequestTest : public testing::Test, private PlayerOutput {
   SiteSelector sites{*config.cluster, 0, {}, {}};
   ClientIdentity identity{PeerRole::viewer, "", derive_server_public_key({}), random, {}};
   PlayerLease lease{config.cluster->settings, identity, *this};
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   Timeline timeline{*config.cluster, hooks, network, random, log};
   Subscription& subscription = timeline.get_current();
   EdgeSet edges{sites.get_sites(SiteService::edge), identity, network, lease, timeline};

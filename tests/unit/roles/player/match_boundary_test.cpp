@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "small_cluster.h"
-#include "wire/index_query.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -34,7 +34,8 @@ class MatchBoundaryTest : public testing::Test {
     set_edges_isolated(true);
     cluster.run_for(2s);
     cluster.advance_match("main", 1);
-    while (!player.notices.contains(PlayerNotice::ended)) cluster.run_for(10ms);
+    cluster.run_for(8s);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::ended));
     EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
     EXPECT_EQ(player.skipped_count, 0);
   }
@@ -42,17 +43,19 @@ class MatchBoundaryTest : public testing::Test {
   SmallCluster cluster{{}, 80, 0, 2};
 };
 
-TEST_F(MatchBoundaryTest, DeniedPlayerLogsTheLastChunksOfItsMatch) {
+TEST_F(MatchBoundaryTest, ExpiredViewerLogsTheLastChunksOfItsMatchBeforeItsDenial) {
   cluster.set_token_lifetime("expiring", 3s);
   const TestNode& player = cluster.add_viewer("", "expiring");
   end_match_while_edges_are_isolated(player);
   cluster.advance_match("main", 1);
   cluster.run_for(20s);
-  ASSERT_TRUE(player.notices.contains(PlayerNotice::access_denied));
   ASSERT_EQ(player.skipped_count, 0);
   set_edges_isolated(false);
   cluster.run_for(3s);
-  EXPECT_EQ(player.played_count + player.skipped_count, count_chunks(10s));
+  EXPECT_EQ(player.released_count_at_end, count_chunks(10s));
+  cluster.run_for(10s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::access_denied));
+  EXPECT_EQ(player.played_count + player.skipped_count, player.released_count_at_end);
 }
 
 TEST_F(MatchBoundaryTest, PlayerLogsTheLastChunksBeforeItsNextSessionStarts) {
@@ -64,21 +67,16 @@ TEST_F(MatchBoundaryTest, PlayerLogsTheLastChunksBeforeItsNextSessionStarts) {
   for (const TestNode* player : players) EXPECT_GT(player->skipped_count, 30);
 }
 
-TEST_F(MatchBoundaryTest, GapRemainsTheLogWhileNoEdgeHasTheEndAndQueriesSlowDown) {
+TEST_F(MatchBoundaryTest, GapBecomesSkipsWhenTheEdgesGetTheEndAfterTenMinutes) {
   cluster.set_token_lifetime("expiring", 3s);
   const TestNode& player = cluster.add_viewer("", "expiring");
   end_match_while_edges_are_isolated(player);
   cluster.advance_match("main", 1);
   cluster.run_for(10min);
-  int query_count = 0;
-  cluster.get_edges().front()->filter_datagram = [&](const Address& source, Bytes& datagram) {
-    query_count += has_packet_type(datagram, PacketType::index_query) ? 1 : 0;
-    return !is_origin(source);
-  };
-  cluster.run_for(1min);
   EXPECT_EQ(player.skipped_count, 0);
-  EXPECT_GE(query_count, 1);
-  EXPECT_LE(query_count, 4);
+  set_edges_isolated(false);
+  cluster.run_for(5s);
+  EXPECT_EQ(player.released_count_at_end, count_chunks(10s));
 }
 
 TEST_F(MatchBoundaryTest, EdgeThatLacksTheControlAndTheEndRecordNamesNoChunkOfTheBreak) {
@@ -102,7 +100,7 @@ TEST_F(MatchBoundaryTest, EdgeThatLacksTheControlAndTheEndRecordNamesNoChunkOfTh
 TEST_F(MatchBoundaryTest, PlayerPlaysALastChunkThatArrivesOver2SecondsAfterTheReport) {
   TestNode& player = cluster.add_player();
   cluster.run_for(8s);
-  // The edges end the match and lose the origin, which ends it 1.5 s later.
+  // The edges get the request and lose the origin, which gets it 1.5 s later.
   set_edges_isolated(true);
   cluster.set_edge_serials(1);
   cluster.run_for(1500ms);
@@ -140,51 +138,7 @@ TEST_F(MatchBoundaryTest, UnsolicitedStatusNamesNoChunkOfTheBreak) {
   EXPECT_GT(status_count, 0);
 }
 
-// The parameters are the edges' serial when the origin returns, and when it returns.
-class IsolatedOriginTest : public MatchBoundaryTest,
-                           public testing::WithParamInterface<std::tuple<std::uint32_t, Duration>> {
-};
-
-TEST_P(IsolatedOriginTest, MatchEndsAtTheOperatorsCommand) {
-  const auto [serial, return_delay] = GetParam();
-  cluster.set_token_lifetime("expiring", 3s);  // The viewer joins no later match.
-  const TestNode& player = cluster.add_viewer("", "expiring");
-  cluster.run_for(8s);
-  set_edges_isolated(true);
-  cluster.run_for(2s);
-  const TimePoint command_time = cluster.get_time();
-  cluster.set_edge_serials(1);
-  cluster.run_for(return_delay);
-  cluster.set_edge_serials(serial);
-  set_edges_isolated(false);
-  cluster.run_for(1500ms);
-  cluster.set_break_start(command_time);
-  cluster.set_origin_serial(serial);
-  cluster.run_for(10s);
-  // The chunk that is open at the command precedes it.
-  EXPECT_NEAR(player.played_count + player.skipped_count, count_chunks(10s), 1);
-}
-
-INSTANTIATE_TEST_SUITE_P(Outages, IsolatedOriginTest,
-                         testing::Combine(testing::Values(1, 2), testing::Values(1s, 5s, 60s)));
-
-TEST_F(MatchBoundaryTest, MatchEndsAtTheEdgesLastChunkIfTheCommandPrecedesTheOriginsLog) {
-  const TestNode& player = cluster.add_player();
-  cluster.run_for(8s);
-  set_edges_isolated(true);
-  cluster.run_for(2s);
-  cluster.set_break_start(cluster.get_time());
-  cluster.set_edge_serials(1);
-  cluster.run_for(100s);
-  set_edges_isolated(false);
-  cluster.run_for(1s);
-  cluster.set_origin_serial(1);
-  cluster.run_for(10s);
-  EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
-  EXPECT_EQ(player.skipped_count, 0);
-}
-
-TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunksWithoutARecord) {
+TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunks) {
   cluster.set_keyframe_interval(1h);
   cluster.run_for(4s);
   TestNode& player = cluster.add_player();
@@ -199,26 +153,12 @@ TEST_F(MatchBoundaryTest, PlayerThatAwaitsItsFirstKeyframeLogsTheNamedChunksWith
   player.filter_datagram = [](const Address&, Bytes&) { return false; };
   cluster.set_keyframe_interval(1s);
   cluster.run_for(2s);
-  set_edges_isolated(true);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(3s);
   player.filter_datagram = drop_stripes;
   cluster.run_for(10s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_GT(player.released_count_at_end, 18);
-}
-
-TEST_F(MatchBoundaryTest, OperatorsEarlyClockRemovesNoChunkThatAnEdgeHas) {
-  TestNode& player = cluster.add_player();
-  cluster.run_for(7s);
-  player.filter_datagram = [](const Address&, Bytes&) { return false; };
-  cluster.run_for(3s);
-  cluster.set_break_start(cluster.get_time() - 9s);
-  cluster.advance_match("main", 1);
-  cluster.run_for(3s);
-  player.filter_datagram = nullptr;
-  cluster.run_for(8s);
-  EXPECT_EQ(player.played_count + player.skipped_count, count_chunks(10s));
 }
 
 // Updates from before the admission name no match, and reach the edge after a short break.
@@ -263,24 +203,6 @@ TEST_F(MatchBoundaryTest, SessionTakesNothingOfTheNextMatch) {
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_LE(player.last_sequence, match_end);
   EXPECT_LE(player.played_count + player.skipped_count, 8);  // The chunks of 0.4 s.
-}
-
-TEST_F(MatchBoundaryTest, ChunkThatALeaderSealsAfterAPauseFollowsTheMatch) {
-  const TestNode& player = cluster.add_player();
-  cluster.run_for(8s);
-  cluster.stop_input();
-  cluster.run_for(500ms);
-  set_edges_isolated(true);
-  const TimePoint command_time = cluster.get_time();
-  cluster.set_edge_serials(1);
-  cluster.run_for(9s);
-  cluster.start_input();
-  cluster.run_for(400ms);
-  cluster.set_break_start(command_time);
-  cluster.set_origin_serial(1);
-  set_edges_isolated(false);
-  cluster.run_for(8s);
-  EXPECT_EQ(player.skipped_count, 0);
 }
 
 }  // namespace

@@ -122,7 +122,7 @@ TEST_P(MatchEndLogTest, RestartedEdgesLocateTheEndOfAStoppedStream) {
   cluster.restart_edges();
   cluster.run_for(100ms);
   due_count = reference.played_count;
-  cluster.set_edge_serials(1);  // The origin records no end.
+  cluster.advance_match("main", 1);
   cluster.run_for(4s);
   end_outage();
   expect_complete_logs();
@@ -225,13 +225,17 @@ TEST_P(MatchEndLogTest, OutageSpansABreakBetweenTwoChunks) {
   expect_complete_logs();
 }
 
-TEST_P(MatchEndLogTest, NextMatchPlaysIfTheOriginMissedBothControls) {
+TEST_P(MatchEndLogTest, MatchGoesOnUntilTheOriginGetsBothRequests) {
   for (const std::uint32_t serial : {1, 2}) {
     cluster.set_edge_serials(serial);
     cluster.run_for(3s);
   }
   const TestNode& player = cluster.add_player();
-  cluster.run_for(8s);
+  cluster.run_for(4s);
+  EXPECT_FALSE(reference.notices.contains(PlayerNotice::ended));
+  due_count = reference.played_count;
+  cluster.set_origin_serial(2);
+  expect_complete_logs();
   EXPECT_GT(player.played_count, 100);
   EXPECT_FALSE(player.notices.contains(PlayerNotice::ended));
 }
@@ -301,7 +305,7 @@ TEST_P(MatchEndLogTest, OriginAppliedTheEndBeforeTheEdges) {
   expect_no_skips();
 }
 
-// The outage starts 2 s before a break of 8 s, and the last chunks are logged after `ended`.
+// The outage starts 2 s before a break of 8 s.
 TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
   const auto count_released_chunks = [](Duration outage_duration) {
     SmallCluster isolated{{}, 80, GetParam(), 2};
@@ -317,12 +321,12 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
     isolated.run_for(2s);
     isolated.advance_match("main", 1);
     isolated.run_for(8s);
-    EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
     const int played_count = player.played_count;
     isolated.advance_match("main", 1);
     isolated.run_for(12s);
     EXPECT_GT(player.played_count, played_count);
-    return played_count + player.skipped_count;
+    EXPECT_EQ(player.released_count_at_end, played_count + player.skipped_count);
+    return player.released_count_at_end;
   };
   const int expected_count = count_released_chunks(0s);
   EXPECT_EQ(count_released_chunks(3s), expected_count);
@@ -356,26 +360,16 @@ TEST_F(IsolatedMatchBoundaryTest, EndedFollowsTheLastSkips) {
   EXPECT_EQ(player.released_count_at_end, player.played_count + player.skipped_count);
 }
 
-TEST_F(IsolatedMatchBoundaryTest, EndedWaitsForTheRecordForAtMost7Seconds) {
+TEST_F(IsolatedMatchBoundaryTest, EndedWaitsForTheRecord) {
   const TestNode& player = cluster.add_player();
   cluster.run_for(8s);
-  isolate_edges(1h);
+  isolate_edges(1min);
   cluster.run_for(2s);
   cluster.advance_match("main", 1);
-  cluster.run_for(8s);
+  cluster.run_for(57s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::gap));
-  EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::ended));
   EXPECT_EQ(player.skipped_count, 0);
-}
-
-TEST_F(IsolatedMatchBoundaryTest, EndedDoesNotWaitIfTheEncoderHadStopped) {
-  const TestNode& player = cluster.add_player();
-  cluster.run_for(8s);
-  cluster.stop_input();
-  cluster.run_for(4s);
-  isolate_edges(1h);
-  cluster.run_for(2s);
-  cluster.advance_match("main", 1);
   cluster.run_for(4s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
 }

@@ -64,11 +64,11 @@ TEST(NextMatchTest, PlayerKeepsTheSitesThatItHasLearned) {
   dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node).set_site_list(signed_list);
   cluster.run_for(5s);
   cluster.get_edges()[0]->is_frozen = true;
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(30s);
   ASSERT_TRUE(node.notices.contains(PlayerNotice::ended));
   node.played_count = 0;
-  cluster.set_edge_serials(0);
+  cluster.advance_match("main", 1);
   cluster.run_for(15s);
   EXPECT_GT(node.played_count, 50);
 }
@@ -79,11 +79,11 @@ TEST(NextMatchTest, PlayerReportsUnreachableServersAndTakesNewSitesBetweenMatche
   ClusterInfo both_sites;
   Player& player = add_player_of_first_site(cluster, node, both_sites);
   cluster.run_for(3s);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(15s);
   EXPECT_FALSE(player.are_servers_unreachable());
   cluster.get_edges()[0]->is_frozen = true;
-  cluster.set_edge_serials(0);
+  cluster.advance_match("main", 1);
   node.played_count = 0;
   both_sites.site_list_version = 0;
   player.set_sites(both_sites);
@@ -102,11 +102,66 @@ TEST(WaitingPlayerTest, IsNotAdmittedAfterTheEndOfTheMatch) {
   edge.set_joins_frozen(true);
   const TestNode& player = cluster.add_player();
   cluster.run_for(4s);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   edge.set_joins_frozen(false);
   cluster.run_for(4s);
   EXPECT_FALSE(player.notices.contains(PlayerNotice::admitted));
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+}
+
+TEST(WaitingPlayerTest, PendingEndStopsOnlyTheJoinsOfItsStream) {
+  origin::TrackConfig derby_track = SmallCluster::default_track;
+  derby_track.id = {8};
+  derby_track.stream_name = "derby";
+  SmallCluster cluster({}, 80, 0, 1, true, {SmallCluster::default_track, derby_track});
+  const TestNode& admitted = cluster.add_player();
+  cluster.run_for(4s);
+  cluster.set_edge_serials(1);
+  const TestNode& waiting = cluster.add_player();
+  cluster.run_for(1s);
+  const TestNode& derby_viewer = cluster.add_viewer("derby");
+  const int played_count = admitted.played_count;
+  cluster.run_for(10s);
+  EXPECT_THAT(waiting.notices, ElementsAre(Key(PlayerNotice::waiting)));
+  EXPECT_GT(derby_viewer.played_count, 100);
+  EXPECT_GT(admitted.played_count, played_count + 170);
+  EXPECT_FALSE(admitted.notices.contains(PlayerNotice::ended));
+}
+
+TEST(NextMatchTest, AdmissionWaitsForTheFirstChunkAndHasItsKey) {
+  SmallCluster cluster({}, 40, 0);
+  cluster.run_for(3s);
+  cluster.advance_match("main", 1);
+  cluster.run_for(2s);
+  cluster.stop_input();
+  cluster.run_for(500ms);
+  cluster.advance_match("main", 1);
+  TestNode& player = cluster.add_player();
+  player.observe_message = [](const ControlMessage& message) {
+    const auto* update = std::get_if<PlayerUpdate>(&message);
+    EXPECT_FALSE(update != nullptr && update->missing_key_id);
+  };
+  cluster.run_for(1s);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::admitted));
+  cluster.start_input();
+  cluster.run_for(6s);
+  EXPECT_GT(player.played_count, 50);
+}
+
+TEST(NextMatchTest, RestartOfTheEdgesInABreakGivesNoNotice) {
+  SmallCluster cluster({}, 40, 0, 2);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(4s);
+  cluster.advance_match("main", 1);
+  cluster.run_for(8s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  player.notices.clear();
+  cluster.set_edges_catching_up(true);
+  cluster.restart_edges();
+  cluster.run_for(8s);
+  cluster.set_edges_catching_up(false);
+  cluster.run_for(8s);
+  EXPECT_THAT(player.notices, testing::IsEmpty());
 }
 
 TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndWhenTheNextMatchStarts) {
@@ -128,7 +183,7 @@ TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndWhenTheNextMatchStarts) {
   EXPECT_EQ(player.played_count, played_count);
 }
 
-TEST(StaleEdgeTest, EdgeThatMissedTheStartEndsNoPlayersMatch) {
+TEST(StaleEdgeTest, RequestAtOneEdgeEndsNoPlayersMatch) {
   SmallCluster cluster({}, 60, 0, 3);
   std::vector<TestNode*> players(6);
   for (TestNode*& player : players) player = &cluster.add_player();
@@ -165,7 +220,7 @@ TEST(DeliveryAccountTest, CreditsEqualTheBytesThatArrivedThroughFailuresAndDepar
   cluster.run_for(4s);
   cluster.remove_player(*players[0]);
   cluster.run_for(20s);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.run_for(4s);
 
   std::map<std::uint64_t, double> credits;

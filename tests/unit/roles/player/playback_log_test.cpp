@@ -37,17 +37,24 @@ class PlaybackLogTest : public testing::Test, public PlayerOutput {
   void add_event(std::string_view name, SequenceNumber sequence) {
     events.push_back(fmt::format("{} {}:{}", name, sequence.get_epoch(), sequence.get_index()));
   }
-  void play_sequence(std::uint32_t epoch, std::uint32_t index) {
+  // By default the chunk plays at its deadline, so all earlier ones are overdue.
+  void play_sequence(std::uint32_t epoch, std::uint32_t index,
+                     Duration delay = Settings{}.playout_deadline) {
     stream.add_match_sequence(make_sequence(epoch, index));
-    log.play_chunk(stream, {}, {.sequence = make_sequence(epoch, index)});
+    log.play_chunk(stream, {}, {.sequence = make_sequence(epoch, index), .delay = delay});
   }
-  void receive_index() { index.answer_requests(log, {}); }
+  // The records arrive after the deadlines of all chunks so far.
+  void receive_index() {
+    log.advance_time(now += settings.playout_deadline);
+    index.answer_requests(log, {});
+  }
 
   Settings settings;
+  TimePoint now;
   StreamInfo stream{settings, track_id};
   const StreamInfo other_stream{settings, other_track_id};
   TestIndex index{track_id};
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   std::vector<std::string> events;
   bool is_output_open = true;
 };
@@ -148,7 +155,7 @@ TEST_F(PlaybackLogTest, HoldsTheSkipOfAChunkWithoutAKeyAfterALaterEpochHasBegun)
   stream.add_verified_chunk({.sequence = make_sequence(1, 5), .key_id = 2});
   stream.add_verified_chunk({.sequence = make_sequence(2, 0), .key_id = 2});
   log.skip_chunk(stream, make_sequence(1, 5), {});
-  log.release_held_skips(stream);
+  log.advance_time(now + 1h);
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
 }
 
@@ -157,6 +164,7 @@ TEST_F(PlaybackLogTest, ResolvesTheRangeOfATrackThatItHasLeft) {
   log.pass_range(stream, make_sequence(1, 5), make_sequence(2, 0));
   log.play_chunk(other_stream, {}, {.sequence = make_sequence(2, 70)});
   index.add_epoch(2, make_sequence(1, 6));
+  log.advance_time(now + settings.playout_deadline);
   index.answer_requests(log, make_sequence(2, 71), other_track_id);
   EXPECT_THAT(events, ElementsAre("play 1:4", "play 2:70", "late 1:5", "late 1:6"));
   EXPECT_EQ(log.make_index_requests(other_track_id, {}).size(), 1);
@@ -178,6 +186,8 @@ TEST_F(PlaybackLogTest, SkipsOfAnEarlierMatchAreLateForTheNextSession) {
   index.add_match(1, make_sequence(1, 5));
   receive_index();
   log.start_match({.serial = 2});
+  EXPECT_THAT(events, ElementsAre("play 1:4"));
+  log.advance_time(now + settings.playout_deadline);
   EXPECT_THAT(events, ElementsAre("play 1:4", "late 1:5"));
 }
 
@@ -222,13 +232,82 @@ TEST_F(PlaybackLogTest, KeepsTheRangeOfAnEndedMatchUntilItsEndRecordArrives) {
               ElementsAre("play 1:4", "gap 1:5", "discontinuity 1:7", "late 1:5", "late 1:6"));
 }
 
-TEST_F(PlaybackLogTest, LogsNoLongBreakThatTheLeaderHasMissed) {
+TEST_F(PlaybackLogTest, LogsEveryChunkOfAMatchThatTheLeaderEndsLate) {
   play_sequence(1, 4);
   log.end_match();
   index.add_match(2, make_sequence(1, 9000));
   receive_index();
-  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
+  EXPECT_EQ(log.get_counters().skipped_count, 8996);
   EXPECT_FALSE(log.has_open_range());
+}
+
+TEST_F(PlaybackLogTest, LogsNoChunkBetweenTwoSessionsBeforeItsDeadline) {
+  play_sequence(1, 4);
+  log.end_session(infinite_future);
+  play_sequence(1, 8, /*delay=*/500ms);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "discontinuity 1:8"));
+  stream.add_expired_sequence(make_sequence(1, 5));
+  log.resolve_ranges(stream);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "discontinuity 1:8", "late 1:5"));
+  const TimePoint deadline = now + settings.playout_deadline - 500ms;
+  EXPECT_EQ(log.get_next_timeout(), deadline);
+  log.advance_time(deadline - 1us);
+  EXPECT_EQ(log.get_counters().skipped_count, 1);
+  log.advance_time(deadline);
+  EXPECT_EQ(log.get_counters().skipped_count, 3);
+}
+
+TEST_F(PlaybackLogTest, ChunkInTheRangesOfTwoSessionsIsLoggedOnce) {
+  play_sequence(1, 4);
+  log.end_session(infinite_future);
+  log.start_match({.serial = 2});
+  log.pass_range(stream, make_sequence(1, 5), make_sequence(2, 0));
+  index.add_match(1, make_sequence(1, 5));
+  index.add_record({.first_sequence = make_sequence(2, 0),
+                    .predecessor = make_sequence(1, 5),
+                    .match = {.serial = 2}});
+  receive_index();
+  EXPECT_EQ(log.get_counters().skipped_count, 1);
+}
+
+TEST_F(PlaybackLogTest, LongRunOfUnprovenSkipsIsLoggedWhole) {
+  play_sequence(1, 4);
+  for (std::uint32_t chunk_index = 5; chunk_index < 3005; ++chunk_index) {
+    log.skip_chunk(stream, make_sequence(1, chunk_index),
+                   {chunk_index % 2 == 0 ? SkipReason::deadline : SkipReason::refused});
+  }
+  play_sequence(1, 3005);
+  EXPECT_EQ(log.get_counters().skipped_count, 3000);
+}
+
+TEST_F(PlaybackLogTest, RangeThatItDropsGetsAGapAndACount) {
+  play_sequence(1, 4);
+  for (std::uint32_t epoch = 1; epoch <= 1025; ++epoch)
+    log.pass_range(stream, make_sequence(epoch, 0), make_sequence(epoch + 1, 0));
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
+  EXPECT_EQ(log.get_counters().dropped_range_count, 1);
+}
+
+TEST_F(PlaybackLogTest, CutoffNeedsTheNonceAndNamesItsTime) {
+  const std::vector<Key256> keys{derive_origin_public_key({})};
+  const auto answer_query = [&](std::uint64_t nonce, std::uint32_t chunk_index) {
+    log.resolve_cutoff({.track_id = track_id,
+                        .checkpoint = {make_sequence(1, 1), make_sequence(1, chunk_index)},
+                        .query_nonce = nonce},
+                       keys);
+  };
+  play_sequence(1, 4);
+  receive_index();
+  log.suspend_log(/*nonce=*/77);
+  log.advance_time(now + 3s);
+  EXPECT_EQ(log.make_open_range_requests().at(0).query_nonce, 77);
+  EXPECT_EQ(log.make_open_range_requests().at(0).expiry_age, 3s);
+  answer_query(78, 9);
+  answer_query(77, 4'000'000'000);
+  EXPECT_TRUE(log.awaits_cutoff());
+  for (int count = 0; count < 2; ++count) answer_query(77, 6);
+  play_sequence(1, 50);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "late 1:5", "late 1:6", "gap 1:5", "play 1:50"));
 }
 
 TEST_F(PlaybackLogTest, IgnoresARecordThatTheOriginHasNotSigned) {
@@ -242,6 +321,7 @@ TEST_F(PlaybackLogTest, IgnoresARecordThatTheOriginHasNotSigned) {
                                            .predecessor = make_sequence(1, 5)},
                                           derive_signing_key({1}));
   const IndexUpdate update{.track_id = track_id, .signed_records = {record.signed_bytes}};
+  log.advance_time(now + settings.playout_deadline);
   log.update_index(update, std::vector<Key256>{derive_origin_public_key({})});
   EXPECT_THAT(events, ElementsAre("play 1:4"));
   log.update_index(update, std::vector<Key256>{derive_origin_public_key({1})});

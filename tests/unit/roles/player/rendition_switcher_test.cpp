@@ -25,7 +25,7 @@ class SwitchOfferTest : public testing::Test, public PlayerOutput {
 
   ClusterInfo cluster;
   PlayerHooks hooks;
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   Subscription subscription{{}, cluster, hooks, log};
   SequenceNumber first_keyframe = SequenceNumber::from_parts(1, 10);
 };

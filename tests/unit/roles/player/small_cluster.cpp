@@ -6,6 +6,7 @@
 #include "roles/fog/fog_node.h"
 #include "roles/scheduler/scheduler.h"
 #include "wire/fog_token.h"
+#include "wire/jwt_encoding.h"
 #include "wire/stream_access.h"
 
 namespace fogrelay::player {
@@ -30,11 +31,11 @@ void TestNode::trace_message(Direction direction, const Address& peer, ByteView 
   if (update != nullptr && update->direct_mask != 0) direct_request_edges.insert(peer);
 }
 
-constexpr Duration wall_clock_offset = 1'800'000'000s;
-
-static void report_match_change(TestNode& node) {
-  if (auto* edge = dynamic_cast<edge::Edge*>(node.node.get())) edge->handle_match_change();
+std::string make_jwt(const std::string& subject) {
+  return "e30." + encode_base64url(to_byte_view(R"({"sub":")" + subject + R"("})")) + ".signature";
 }
+
+constexpr Duration wall_clock_offset = 1'800'000'000s;
 
 template <typename Config>
 Config SmallCluster::make_config() {
@@ -115,7 +116,6 @@ void SmallCluster::restart_edge(std::size_t index) {
   auto& [edge, config] = edge_configs_.at(index);
   config.random_seed = expand_test_seed(++seed_count_);
   edge->node = edge::create_edge(config, *edge, now_);
-  report_match_change(*edge);
 }
 
 void SmallCluster::restart_edges() {
@@ -128,22 +128,13 @@ void SmallCluster::set_token_lifetime(const std::string& token, Duration lifetim
 
 void SmallCluster::advance_match(const std::string& stream_name, std::uint32_t increment) {
   matches_->set_serial(stream_name, matches_->get_match(stream_name).serial + increment);
-  for (auto& [edge, config] : edge_configs_) {
-    *config.matches = *matches_;
-    report_match_change(*edge);
-  }
+  for (auto& [edge, config] : edge_configs_) *config.matches = *matches_;
 }
 
 void SmallCluster::set_edge_serial(const TestNode& edge, std::uint32_t serial) {
   for (auto& [node, config] : edge_configs_) {
-    if (node != &edge) continue;
-    config.matches->set_serial("main", serial);
-    report_match_change(*node);
+    if (node == &edge) config.matches->set_serial("main", serial);
   }
-}
-
-void SmallCluster::set_break_start(TimePoint time) {
-  matches_->add_break_start("main", {1, time.time_since_epoch() + wall_clock_offset});
 }
 
 void SmallCluster::set_edge_serials(std::uint32_t serial) {

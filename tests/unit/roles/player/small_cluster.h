@@ -18,6 +18,9 @@ namespace fogrelay::player {
 
 class SmallCluster;
 
+// A token whose subject a player can read.
+[[nodiscard]] std::string make_jwt(const std::string& subject);
+
 struct TestNode final : Network, PlayerOutput {
   TestNode(SmallCluster& cluster, const Address& address) : cluster(cluster), address(address) {}
   void send(const Address& destination, ByteView header, ByteView payload) override;
@@ -130,13 +133,11 @@ class SmallCluster {
   void set_token_lifetime(const std::string& token, Duration lifetime);
   // Raises MatchId::serial on all servers.
   void advance_match(const std::string& stream_name, std::uint32_t increment = 2);
-  // These two set the serial of "main" on edges only, as if the other servers had missed a control.
+  // These two give a request for "main" to edges only, so that it stays pending.
   void set_edge_serial(const TestNode& edge, std::uint32_t serial);
   void set_edge_serials(std::uint32_t serial);
   // Sets the serial of "main" on the origins and the schedulers only.
   void set_origin_serial(std::uint32_t serial) { matches_->set_serial("main", serial); }
-  // Tells the origins that an operator, by its own clock, ran the first `end-match` at `time`.
-  void set_break_start(TimePoint time);
   // Applies to the nodes that start afterwards.
   void set_initial_track(TrackId id);
   // Applies to the players that start afterwards. nullopt gives each an account of its own.

@@ -47,7 +47,7 @@ class StandbyEdgeTest : public testing::Test, private Network, private PlayerOut
   Random random{Key256{}};
   ClientIdentity identity{PeerRole::viewer, "", derive_server_public_key({}), random, {}};
   PlayerLease lease{cluster.settings, identity, *this};
-  PlaybackLog log{*this};
+  PlaybackLog log{*this, Settings{}.playout_deadline};
   Timeline timeline{cluster, hooks, *this, random, log};
   EdgeSet edges{cluster.sites, identity, *this, lease, timeline};
   EdgeClient client{config, sites, random, lease, edges, timeline};

@@ -59,9 +59,9 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
   PlayerHooks hooks;
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
-  PlaybackLog first_log{*this};
+  PlaybackLog first_log{*this, Settings{}.playout_deadline};
   Subscription first{{1}, cluster, hooks, first_log};
-  PlaybackLog second_log{*this};
+  PlaybackLog second_log{*this, Settings{}.playout_deadline};
   Subscription second{{2}, cluster, hooks, second_log};
   FogSources first_fog{cluster.settings, network, random, first.get_stream(),
                        first.get_assembler()};

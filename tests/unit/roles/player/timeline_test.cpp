@@ -72,6 +72,15 @@ class SwitchRecorder final : PlayerOutput {
         now_, {old_track, SequenceNumber::from_parts(1, end_index), has_gap, status}, now_, rtt);
     timeline_.set_rendition({.track_id = new_track});
   }
+  // The next session plays the old track from the chunk `index`, which is overdue.
+  void change_session(std::uint32_t index) {
+    timeline_.end_session(now_);
+    log_.end_session(infinite_future);
+    StreamInfo stream{cluster_.settings, old_track};
+    const auto sequence = SequenceNumber::from_parts(1, index);
+    stream.add_match_sequence(sequence);
+    log_.play_chunk(stream, {}, {.sequence = sequence, .delay = 3s});
+  }
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms)
       timeline_.run_tick(now_);
@@ -110,7 +119,7 @@ class SwitchRecorder final : PlayerOutput {
   PlayerHooks hooks_;
   RecordingNetwork network_;
   Random random_{expand_test_seed(1)};
-  PlaybackLog log_{*this};
+  PlaybackLog log_{*this, Settings{}.playout_deadline};
   Timeline timeline_{cluster_, hooks_, network_, random_, log_};
   std::string events_;
 };
@@ -239,6 +248,22 @@ TEST(TimelineTest, CountersCoverBothSubscriptions) {
   recorder.run_for(2010ms);
   EXPECT_EQ(recorder.get_timeline().get_counters().played_count, 2);
   EXPECT_EQ(recorder.get_timeline().get_counters().skipped_count, 2);
+}
+
+TEST(SessionEndTest, PlaysAHeldKeyframe) {
+  SwitchRecorder recorder;
+  recorder.hold_keyframe();
+  for (const std::uint32_t index : {10, 11, 12, 13}) recorder.deliver_chunk(old_track, index);
+  recorder.change_session(14);
+  EXPECT_EQ(recorder.get_events(), " track:1 1:10 1:11 1:12 1:13 1:14");
+}
+
+TEST(SessionEndTest, LeavesTheLogAtTheTrackOfItsLastSwitch) {
+  SwitchRecorder recorder;
+  for (const std::uint32_t index : {10, 11, 12}) recorder.deliver_chunk(old_track, index);
+  recorder.switch_track(false);
+  recorder.change_session(16);
+  EXPECT_EQ(recorder.get_events(), " track:1 1:10 1:11 1:12 track:2 gap 1:16");
 }
 
 TEST(TimelineDeathTest, SwitchAtAPlayedKeyframeViolatesAnInvariant) {

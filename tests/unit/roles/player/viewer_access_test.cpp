@@ -75,7 +75,7 @@ TEST(ViewerAccessTest, RenamedStreamNeedsAValidTokenThatListsIt) {
 
 TEST(ViewerAccessTest, ExpiredTokenThatWaitsJoinsNoStreamWithANewName) {
   SmallCluster cluster({}, 40, 0);
-  cluster.set_edge_serials(1);
+  cluster.advance_match("main", 1);
   cluster.set_token_lifetime("expiring", 10s);
   const TestNode& player = cluster.add_viewer("", "expiring");
   cluster.run_for(12s);

@@ -1,6 +1,6 @@
 // The rules for access and for match ends.
 #include "scripted_run.h"
-#include "wire/index_query.h"
+#include "wire/index_record.h"
 #include "wire/origin_messages.h"
 
 namespace fogrelay::checker {
@@ -17,18 +17,52 @@ class AccessTest : public ScriptedRun {
     for (const NodeIndex node : {player, second_player})
       description.nodes[node].true_cap = {8'000'000};
     publish_chunks();
-    admit_player(player);
+    get_node(player).record_join(-50ms);
+    admit_to_match(0s, 0);
     send_update(0s, 1);
     play_chunks(player, 0, 45);
   }
 
-  void execute_command(const ControlCommand& command, const std::vector<NodeIndex>& servers = {
-                                                          origin, edge, second_edge, scheduler}) {
+  // `commits`: the origin at once commits a request of end-match or start-match that it receives.
+  void execute_command(const ControlCommand& command,
+                       const std::vector<NodeIndex>& servers = {origin, edge, second_edge,
+                                                                scheduler},
+                       bool commits = true) {
     const auto index = static_cast<std::uint32_t>(description.commands.size());
     description.commands.push_back(command);
+    const bool is_match_command = command.kind == end_match;
+    if (is_match_command && (requested_serial % 2 == 1) == command.is_undo) ++requested_serial;
     for (const NodeIndex server : servers) {
-      get_recorder().record_control_receipt({command.time, server, index, /*is_confirmed=*/true});
+      get_recorder().record_control_receipt({command.time, server, index, /*is_confirmed=*/true,
+                                             is_match_command ? requested_serial : 0});
     }
+    if (!is_match_command || !commits || std::ranges::count(servers, origin) == 0) return;
+    commit_span(command.time, requested_serial);
+    for (const NodeIndex node : {edge, second_edge, player, second_player})
+      deliver_span(node, command.time, requested_serial);
+  }
+  // The span starts with the first chunk that is not published by `now`.
+  void commit_span(RunTime now, std::uint32_t serial) {
+    const SequenceNumber first = get_sequence((now - 100ms) / chunk_interval);
+    get_recorder().record_committed_span({{}, get_sequence(serial), first, serial, now});
+  }
+  void deliver_span(NodeIndex node, RunTime now, std::uint32_t serial) {
+    const IndexRecord span{
+        .id = get_sequence(1), .first_sequence = get_sequence(0), .match = {.serial = serial}};
+    const IndexUpdate update{
+        .signed_records = {sign_record(span, derive_signing_key({})).signed_bytes}};
+    if (node < player) {
+      get_node(node).record_message(now, Direction::received, get_address(origin),
+                                    encode_origin_message(update));
+    } else {
+      trace_message(node, now, Direction::received, fog,
+                    SubscriptionStatus{.index_records = update.signed_records});
+    }
+  }
+  void admit_to_match(RunTime now, std::uint32_t serial, NodeIndex node = player) {
+    trace_message(node, now, Direction::received, edge,
+                  EdgeStatus{.is_admitted = true, .match = MatchId{.serial = serial}});
+    get_node(node).record_notice(now, PlayerNotice::admitted);
   }
   void send_update(RunTime now, std::uint64_t player_id) {
     trace_message(player, now, Direction::sent, edge, PlayerUpdate{.player_id = player_id});
@@ -49,13 +83,6 @@ class AccessTest : public ScriptedRun {
   void skip_chunks_late(RunTime now, std::uint32_t first, std::uint32_t end) {
     for (std::uint32_t index = first; index < end; ++index)
       get_node(player).record_late_skip(now, {}, get_sequence(index), SkipReason::deadline);
-  }
-  // The origin gets end-match only at `origin_time`, together with start-match.
-  void end_and_start_match(RunTime origin_time) {
-    execute_command({5s, end_match}, {edge, second_edge, scheduler});
-    execute_command({6s, end_match, /*is_undo=*/true}, {edge, second_edge, scheduler});
-    for (const std::uint32_t index : {0, 1})
-      get_recorder().record_control_receipt({origin_time, origin, index, /*is_confirmed=*/true});
   }
   void refuse_chunks(std::uint32_t first, std::uint32_t end) {
     for (std::uint32_t index = first; index < end; ++index) {
@@ -84,12 +111,14 @@ class AccessTest : public ScriptedRun {
     std::erase_if(counts, [](const auto& entry) { return entry.first.ends_with("_p99_over_3_s"); });
     return counts;
   }
+
+  std::uint32_t requested_serial = 0;
 };
 
 TEST_F(AccessTest, NoChunkIsDueBetweenMatches) {
   end_match_at_5_s();
   execute_command({10s, end_match, /*is_undo=*/true});
-  report_notice(11s, PlayerNotice::admitted);
+  admit_to_match(11s, 2);
   play_chunks(player, 110, 150);
   EXPECT_THAT(finish_at(15200ms), IsEmpty());
 }
@@ -131,135 +160,103 @@ TEST_F(AccessTest, LateSkipMustHaveBeenRequested) {
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"no_edge_asked", 4}}));
 }
 
-// The player reports a gap and the end of its match, whose chunks 45 to 48 it has not heard of. The
-// first edge reaches no origin until 11 s, and the second never does. The player sends nothing.
-class UnknownMatchEndTest : public AccessTest {
+TEST_F(AccessTest, EndNeedsTheRecordAtThePlayer) {
+  execute_command({5s, end_match}, {origin, edge, second_edge}, /*commits=*/false);
+  commit_span(5s, 1);
+  deliver_span(edge, 5s, 1);
+  play_chunks(player, 45, 49);
+  report_notice(5500ms, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(6s), (RuleCounts{{"match_ended_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, GapDoesNotReplaceTheSkipsAfterTheEndOfAMatch) {
+  execute_command({5s, end_match});
+  for (const NodeIndex node : {edge, second_edge})
+    description.nodes[node].outages.push_back({4500ms, never, OutageKind::partition, Role::origin});
+  report_notice(6s, PlayerNotice::gap);
+  report_notice(8s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(16s), (RuleCounts{{"skip_not_logged", 4}}));
+}
+
+// The edges have end-match from 5 s on, and the origin gets it at 8 s.
+class LateRequestTest : public AccessTest {
  protected:
   void SetUp() override {
     AccessTest::SetUp();
-    execute_command({5s, end_match});
-    for (const NodeIndex node : {edge, second_edge}) {
-      description.nodes[node].outages.push_back({.start = 4500ms,
-                                                 .end = node == edge ? 11s : never,
-                                                 .kind = OutageKind::partition,
-                                                 .from_role = Role::origin});
-    }
-    report_notice(6s, PlayerNotice::gap);
-    report_notice(8s, PlayerNotice::ended);
+    execute_command({5s, end_match}, {edge, second_edge});
+    get_recorder().record_control_receipt({8s, origin, 0, /*is_confirmed=*/true, 1});
   }
-  // The span of the match, and that of the break.
-  static IndexUpdate make_index_update() {
-    const SigningKey key = derive_signing_key({});
-    const IndexRecord match{.id = get_sequence(1), .first_sequence = get_sequence(0)};
-    const IndexRecord end{.id = get_sequence(2),
-                          .previous_id = match.id,
-                          .first_sequence = get_sequence(49),
-                          .predecessor = get_sequence(48),
-                          .match = {.serial = 1}};
-    return {.signed_records = {sign_record(end, key).signed_bytes,
-                               sign_record(match, key).signed_bytes}};
-  }
-  void deliver_records(NodeIndex node, RunTime now) {
-    get_node(node).record_message(now, Direction::received, get_address(origin),
-                                  encode_origin_message(make_index_update()));
-  }
-  static inline const RuleCounts unlogged_skips{{"skip_not_logged", 4}};
-};
-
-TEST_F(UnknownMatchEndTest, GapIsTheLogIfNoEdgeHadTheRecordInTime) {
-  deliver_records(edge, 11s);
-  EXPECT_THAT(finish_at(16s), IsEmpty());
-}
-
-TEST_F(UnknownMatchEndTest, PlayerMustFetchTheRecordFromAnEdgeThatHasIt) {
-  deliver_records(edge, 11s);
-  EXPECT_EQ(finish_at(17s), unlogged_skips);
-}
-
-TEST_F(UnknownMatchEndTest, EdgeWithoutAFaultMustHaveTheRecord) {
-  description.nodes[edge].outages.clear();
-  EXPECT_EQ(finish_at(14s), unlogged_skips);
-}
-
-TEST_F(UnknownMatchEndTest, EdgeMustHaveTheRecordAfterItsRecovery) {
-  EXPECT_EQ(finish_at(28500ms), unlogged_skips);
-}
-
-TEST_F(UnknownMatchEndTest, LostQueryExcusesOnlyItsOwnPeriod) {
-  deliver_records(edge, 11s);
-  lose_packet(player, 12s, edge, PacketType::index_query);
-  EXPECT_EQ(finish_at(21s), unlogged_skips);
-}
-
-TEST_F(UnknownMatchEndTest, GapIsTheLogIfQueriesAreLost) {
-  deliver_records(edge, 11s);
-  lose_packet(player, 12s, edge, PacketType::index_query);
-  EXPECT_THAT(finish_at(20s), IsEmpty());
-}
-
-TEST_F(UnknownMatchEndTest, GapIsTheLogIfTheEdgeWithTheRecordIsUnreachable) {
-  description.nodes[edge].outages.push_back(
-      {.start = 13s, .end = never, .kind = OutageKind::crash});
-  deliver_records(edge, 11s);
-  EXPECT_THAT(finish_at(21s), IsEmpty());
-}
-
-TEST_F(UnknownMatchEndTest, PlayerThatReceivesTheRecordMustLogTheChunks) {
-  trace_message(player, 11s, Direction::received, edge,
-                EdgeStatus{.index_updates = {make_index_update()}});
-  EXPECT_EQ(finish_at(12100ms), unlogged_skips);
-}
-
-// The origin is cut off from all roles at end-match, and the player logs chunk 70 of the break.
-class IsolatedOriginTest : public AccessTest {
- protected:
-  bool is_skip_between_matches(const std::vector<NodeIndex>& servers) {
-    for (const NodeIndex node : {origin, second_edge})
-      description.nodes[node].outages.push_back({4s, 9s, OutageKind::partition});
-    execute_command({5s, end_match}, servers);
-    play_chunks(player, 45, 49);
-    skip_chunks(10s, 70, 71);
-    return finish_at(10s).contains("skip_logged_between_matches");
+  void end_match_at(RunTime now) {
+    commit_span(now, 1);
+    deliver_span(player, now, 1);
+    report_notice(now + 500ms, PlayerNotice::ended);
   }
 };
 
-TEST_F(IsolatedOriginTest, ChunkOfTheBreakIsNoSkipIfEveryEdgeHasTheControl) {
-  EXPECT_TRUE(is_skip_between_matches({edge, second_edge}));
+TEST_F(LateRequestTest, ChunksBeforeTheRecordAreDue) {
+  play_chunks(player, 45, 70);
+  end_match_at(8s);
+  EXPECT_EQ(finish_at(12s), (RuleCounts{{"skip_not_logged", 9}}));
 }
 
-TEST_F(IsolatedOriginTest, EdgeThatReturnsWithoutTheControlMayNameAChunkOfTheBreak) {
-  EXPECT_FALSE(is_skip_between_matches({edge}));
+TEST_F(LateRequestTest, NoChunkAfterTheRecordIsPlayed) {
+  play_chunks(player, 45, 80);
+  end_match_at(8s);
+  EXPECT_EQ(finish_at(12s), (RuleCounts{{"played_after_match_end", 1}}));
 }
 
-TEST_F(AccessTest, UnknownEndOfAMatchNeedsAGapNotice) {
-  execute_command({5s, end_match});
-  report_notice(8s, PlayerNotice::ended);
-  EXPECT_EQ(finish_at(9s), (RuleCounts{{"skip_not_logged", 4}}));
+TEST_F(LateRequestTest, LeaderMayTakeOneSecond) {
+  play_chunks(player, 45, 89);
+  end_match_at(9s);
+  EXPECT_THAT(finish_at(12s), IsEmpty());
 }
 
-TEST_F(AccessTest, GapDoesNotReplaceTheSkipsOfNamedChunksAtTheEndOfAMatch) {
-  execute_command({5s, end_match});
-  trace_message(player, 4900ms, Direction::received, edge,
-                EdgeStatus{.is_admitted = true, .latest_sequence = get_sequence(46)});
-  report_notice(6s, PlayerNotice::gap);
-  report_notice(8s, PlayerNotice::ended);
-  EXPECT_EQ(finish_at(9s), (RuleCounts{{"skip_not_logged", 2}}));
+TEST_F(LateRequestTest, LeaderMayTakeNoLonger) {
+  play_chunks(player, 45, 90);
+  end_match_at(9100ms);
+  EXPECT_EQ(finish_at(12s), (RuleCounts{{"match_request_not_committed", 1}}));
+}
+
+TEST_F(AccessTest, BoundaryNeedsARequest) {
+  execute_command({5s, freeze_joins});
+  commit_span(5s, 1);
+  EXPECT_EQ(finish_at(5s), (RuleCounts{{"match_boundary_without_request", 1}}));
+}
+
+TEST_F(AccessTest, KeySealsTheChunksOfOneSerial) {
+  end_match_at_5_s();
+  for (const std::uint32_t index : {48, 49})
+    get_recorder().record_key_use({.key_id = 7, .sequence = get_sequence(index)});
+  EXPECT_EQ(finish_at(6s), (RuleCounts{{"key_crosses_match_boundary", 1}}));
+}
+
+TEST_F(AccessTest, TimeOutsideTheRolloutIsNoSkip) {
+  execute_command({4s, set_rollout});
+  trace_message(player, 4700ms, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .is_outside_rollout = true});
+  send_update(4700ms, 2);
+  report_notice(4800ms, PlayerNotice::waiting);
+  skip_chunks_late(12s, 70, 72);
+  EXPECT_EQ(finish_at(13s), (RuleCounts{{"skip_logged_without_session", 2}}));
+}
+
+TEST_F(AccessTest, ExitFromTheRolloutNeedsACommand) {
+  execute_command({4s, freeze_joins});
+  trace_message(player, 4700ms, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .is_outside_rollout = true});
+  send_update(4700ms, 2);
+  EXPECT_EQ(finish_at(5s), (RuleCounts{{"left_rollout_without_cause", 1}}));
 }
 
 // The second player's admission arrives after a break from 5 s to 5.2 s.
 class DelayedAdmissionTest : public AccessTest {
  protected:
-  RuleCounts run_join(RunTime acceptance_time) {
+  RuleCounts run_join(std::uint32_t serial) {
+    get_node(second_player).record_join(4s);
     execute_command({5s, end_match});
     execute_command({5200ms, end_match, /*is_undo=*/true});
     get_node(player).record_leave(4700ms);
-    get_node(second_player).record_join(4s);
-    const PlayerUpdate update{.player_id = 2};
-    const EdgeStatus status{.is_admitted = true};
-    trace_message(second_player, 4s, Direction::sent, edge, update);
-    trace_message(edge, acceptance_time, Direction::received, second_player, update);
-    trace_message(edge, acceptance_time, Direction::sent, second_player, status);
-    trace_message(second_player, 5500ms, Direction::received, edge, status);
+    admit_to_match(5500ms, serial, second_player);
     play_chunks(second_player, 47, 49, 200ms, 5600ms);
     get_node(second_player).record_notice(6s, PlayerNotice::ended);
     return finish_at(7s);
@@ -267,23 +264,13 @@ class DelayedAdmissionTest : public AccessTest {
 };
 
 TEST_F(DelayedAdmissionTest, NextMatchIsNotDueAfterAnAdmissionToThePreviousOne) {
-  EXPECT_THAT(run_join(/*acceptance_time=*/4800ms), IsEmpty());
+  EXPECT_THAT(run_join(0), IsEmpty());
 }
 
 TEST_F(DelayedAdmissionTest, NextMatchIsDueAfterAnAdmissionToIt) {
-  EXPECT_TRUE(run_join(/*acceptance_time=*/5400ms).contains("skip_not_logged"));
-}
-
-TEST_F(AccessTest, NextMatchIsNotDueAfterAChunkThatPrecedesTheEndAtTheOrigin) {
-  end_and_start_match(/*origin_time=*/8s);
-  play_chunks(player, 45, 79);
-  EXPECT_THAT(finish_at(14s), IsEmpty());
-}
-
-TEST_F(AccessTest, NextMatchIsDueAfterAChunkThatFollowsTheEndAtTheOrigin) {
-  end_and_start_match(/*origin_time=*/7s);
-  play_chunks(player, 45, 79);
-  EXPECT_EQ(finish_at(14s), (RuleCounts{{"skip_not_logged", 30}}));
+  const RuleCounts counts = run_join(2);
+  EXPECT_TRUE(counts.contains("skip_not_logged"));
+  EXPECT_TRUE(counts.contains("played_after_match_end"));
 }
 
 TEST_F(AccessTest, LastChunksOfAMatchMustBeRequested) {
@@ -296,7 +283,7 @@ TEST_F(AccessTest, LastChunksOfAMatchMustBeRequested) {
 TEST_F(AccessTest, NextMatchMustNotLogAChunkOfThePreviousOneAgain) {
   end_match_at_5_s();
   execute_command({10s, end_match, /*is_undo=*/true});
-  report_notice(11s, PlayerNotice::admitted);
+  admit_to_match(11s, 2);
   skip_chunks(11s, 48, 49);
   EXPECT_EQ(finish_at(11100ms), (RuleCounts{{"skip_logged_twice", 1}}));
 }
@@ -349,6 +336,8 @@ TEST_F(AccessTest, PlayerMayLearnTheEndOfItsMatchAfterADenial) {
 TEST_F(AccessTest, BreakBeforeTheLastPlayExplainsNoEndAfterADenial) {
   execute_command({1s, end_match});
   execute_command({2s, end_match, /*is_undo=*/true});
+  trace_message(player, 3s, Direction::sent, edge,
+                PlayerUpdate{.player_id = 1, .match = MatchId{.serial = 2}});
   play_chunks(player, 45, 100);
   execute_command({10s, revoke_accounts, false, {{player}}});
   report_notice(10500ms, PlayerNotice::access_denied);
@@ -358,7 +347,7 @@ TEST_F(AccessTest, BreakBeforeTheLastPlayExplainsNoEndAfterADenial) {
 
 TEST_F(AccessTest, PlayerMustStopAfterTheEndOfItsMatch) {
   execute_command({5s, end_match});
-  play_chunks(player, 45, 103);
+  play_chunks(player, 45, 52);
   EXPECT_EQ(finish_at(11s), (RuleCounts{{"played_after_match_end", 3}}));
 }
 
@@ -416,21 +405,9 @@ TEST_F(AccessTest, ViewerOfAnEarlierMatchGetsNoKeyThatIsUsedLater) {
   end_match_at_5_s();
   grant_key(4s, 7);
   grant_key(4s, 8);
-  get_recorder().record_key_use({.key_id = 7, .time = 5s});
-  get_recorder().record_key_use({.key_id = 8, .time = 7s});
+  get_recorder().record_key_use({.key_id = 7, .sequence = get_sequence(48)});
+  get_recorder().record_key_use({.key_id = 8, .sequence = get_sequence(49)});
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"expired_account_got_key", 1}}));
-}
-
-TEST_F(AccessTest, UseOfAKeyIsExcusedOnlyWhileTheOriginIsCutOffFromEveryRole) {
-  description.token_expiry_times[{player}] = 3s;
-  description.nodes[origin].outages = {{5500ms, 12s, OutageKind::partition},
-                                       {12s, never, OutageKind::partition, Role::edge}};
-  end_match_at_5_s();
-  for (const auto& [key_id, time] : {std::pair{7U, 7s}, {8U, 11s}, {9U, 15s}}) {
-    grant_key(4s, key_id);
-    get_recorder().record_key_use({.key_id = key_id, .time = time});
-  }
-  EXPECT_EQ(finish_at(8s)["expired_account_got_key"], 2);
 }
 
 TEST_F(AccessTest, ViewerOfAnEarlierMatchDoesNotPlayTheNext) {
@@ -486,23 +463,30 @@ TEST_F(AccessTest, RestartWithinTheGracePeriodMustBeAdmitted) {
   EXPECT_EQ(finish_at(17s), (RuleCounts{{"restart_lost_admission", 1}}));
 }
 
-TEST_F(AccessTest, ChunksBetweenTwoAccountsMayBeSkipped) {
+TEST_F(AccessTest, ChunksBetweenTwoAccountsNeedNoRequest) {
   change_account_at_5_s();
-  skip_chunks(5200ms, 45, 50);
-  play_chunks(player, 50, 60);
-  EXPECT_THAT(finish_at(6200ms), IsEmpty());
+  play_chunks(player, 50, 70);
+  skip_chunks_late(7200ms, 45, 50);
+  EXPECT_THAT(finish_at(7200ms), IsEmpty());
   EXPECT_EQ(json["excused"]["skips_between_accounts"], 5);
 }
 
-TEST_F(AccessTest, NewAccountMustNotSkipEarlyAfterItsFirstChunk) {
+TEST_F(AccessTest, ChunksBetweenTwoAccountsMustNotBeSkippedEarly) {
   change_account_at_5_s();
   skip_chunks(5200ms, 45, 50);
-  play_chunks(player, 50, 51);
-  skip_chunks(5300ms, 51, 52);
-  EXPECT_EQ(finish_at(5400ms)["skip_before_deadline"], 1);
+  play_chunks(player, 50, 60);
+  EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"skip_before_deadline", 5}}));
 }
 
-TEST_F(AccessTest, ChunksBeforeTheNewAccountsFirstOneMayBeSkippedAfterAnAbsence) {
+TEST_F(AccessTest, NewAccountMustRequestTheChunksAfterItsFirstOne) {
+  change_account_at_5_s();
+  play_chunks(player, 50, 51);
+  skip_chunks_late(7100ms, 45, 50);
+  skip_chunks(7100ms, 51, 52);
+  EXPECT_EQ(finish_at(7100ms), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
+TEST_F(AccessTest, NoChunkIsSkippedEarlyAfterAChangeOfAccountAndAnAbsence) {
   description.grace_period = 3s;
   description.nodes[player].outages = {{5300ms, 10s, OutageKind::pause}};
   const auto count_early_skips = [&](bool has_played) {
@@ -521,15 +505,15 @@ TEST_F(AccessTest, ChunksBeforeTheNewAccountsFirstOneMayBeSkippedAfterAnAbsence)
     play_chunks(player, 100, 101);
     return finish_at(10300ms)["skip_before_deadline"];
   };
-  EXPECT_EQ(count_early_skips(false), 0);
+  EXPECT_GT(count_early_skips(false), 0);
   SetUp();
   EXPECT_GT(count_early_skips(true), 0);
 }
 
 TEST_F(AccessTest, ChunksBetweenTwoAccountsMustBeLogged) {
   change_account_at_5_s();
-  play_chunks(player, 50, 60);
-  EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"skip_not_logged", 5}}));
+  play_chunks(player, 50, 78);
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_not_logged", 5}}));
 }
 
 TEST_F(AccessTest, OnlyItsOwnSubscriptionsDeliverToANewAccount) {
@@ -546,12 +530,12 @@ TEST_F(AccessTest, OnlyItsOwnSubscriptionsDeliverToANewAccount) {
   };
   subscribe(4s, 0);
   change_account_at_5_s();
-  skip_chunks(5200ms, 45, 50);
   play_chunks(player, 50, 52);
   deliver_chunk(52);
   subscribe(5500ms, 100);
   deliver_chunk(53);
   refuse_chunks(52, 54);
+  skip_chunks_late(7300ms, 45, 50);
   skip_chunks(7300ms, 52, 54);
   EXPECT_EQ(finish_at(7300ms), (RuleCounts{{"decodable_chunk_skipped", 1}}));
 }

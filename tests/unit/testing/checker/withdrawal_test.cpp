@@ -1,5 +1,7 @@
 // Stripes that an edge or a fog node takes from an admitted player, and the exceptions.
 #include "scripted_run.h"
+#include "wire/index_record.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -104,7 +106,17 @@ TEST_F(WithdrawalTest, BreakExcusesOnlyTheSessionsOfTheMatchThatItEnded) {
     for (const std::uint32_t index : {0, 1}) {
       for (const NodeIndex server : {origin, edge, second_edge, scheduler}) {
         get_recorder().record_control_receipt(
-            {description.commands[index].time, server, index, /*is_confirmed=*/true});
+            {description.commands[index].time, server, index, /*is_confirmed=*/true, index + 1});
+      }
+      const IndexRecord span{
+          .id = get_sequence(1), .first_sequence = get_sequence(0), .match = {.serial = index + 1}};
+      const IndexUpdate update{
+          .signed_records = {sign_record(span, derive_signing_key({})).signed_bytes}};
+      get_recorder().record_committed_span(
+          {{}, get_sequence(index + 1), get_sequence(end_index), index + 1, end_time});
+      for (const NodeIndex node : {edge, second_edge}) {
+        get_node(node).record_message(description.commands[index].time, Direction::received,
+                                      get_address(origin), encode_origin_message(update));
       }
     }
     grant_direct_stripes();
