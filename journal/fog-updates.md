@@ -37,4 +37,5 @@ Not covered: a version that starts well and forwards badly. Only the stages prot
 
 In one of three runs of CI, a node did not start again after the test killed its supervisor during an update. Its log was lost, so the cause is inferred from the code. A download runs in a
 child, which inherits the supervisor's file lock and asks to be killed with its parent. If the parent died between `fork` and that request, the child lived on without a timeout, and the next supervisor
-could not get the lock. The child now checks that its parent still exists. The window is too short for a deterministic test.
+could not get the lock. The child now checks that its parent still exists. The window is too short for a deterministic test. A later run killed supervisors 451 times as soon as they had
+a download's child, and each next start succeeded. It was not repeated without the check, so the cause remains inferred.

@@ -89,9 +89,14 @@ void DeliveryExport::add_answer(std::uint32_t site_id, const nlohmann::json& ans
   const auto get_rank = [](const std::string& name, const Candidate& candidate) {
     return std::pair{candidate.is_original, candidate.path == name};
   };
+  const auto is_growing = [](const Candidate& candidate) {
+    return candidate.is_original && candidate.version.state == FileState::open;
+  };
   for (const auto& [name, candidate] : candidates) {
     Candidate& selected = selection_.try_emplace(name, candidate).first->second;
-    if (candidate.version.is_newer_than(selected.version) ||
+    // A file that still grows can have a newer copy, if that was listed later.
+    if (is_growing(selected)) continue;
+    if (is_growing(candidate) || candidate.version.is_newer_than(selected.version) ||
         (!selected.version.is_newer_than(candidate.version) &&
          get_rank(name, candidate) > get_rank(name, selected))) {
       selected = candidate;

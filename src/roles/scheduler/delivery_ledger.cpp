@@ -15,6 +15,10 @@ constexpr std::size_t max_range_count = 2048;   // For each node.
 constexpr std::size_t max_status_header_size = 48;
 constexpr Duration max_retired_use_duration = 2min;  // For each node.
 constexpr Duration max_retired_use_gap = 6s;         // A longer one counts as an outage.
+// Of players' receipts. A power cut of a third of a full site's nodes ends 300,000 subscriptions.
+constexpr std::size_t max_waiting_count = 300'000;
+constexpr std::size_t max_retries_per_tick = 5000;
+constexpr Duration max_wait_duration = 1min;
 constexpr std::size_t max_range_size = 18;
 
 bool is_revoked(const std::map<std::uint64_t, TimePoint>& times, TimePoint now, std::uint64_t id) {
@@ -113,7 +117,9 @@ void DeliveryLedger::handle_final_receipts(TimePoint now, Duration wall_time,
     }
     NodeAccount& node = nodes_[node_id];
     node.use_time = now;
-    credit_receipt(now, wall_time, node_id, node, receipt);
+    if (!credit_receipt(now, wall_time, node_id, node, receipt) &&
+        waiting_receipts_.size() < max_waiting_count)
+      waiting_receipts_.push_back({node_id, receipt, now, wall_time});
   }
 }
 
@@ -129,11 +135,11 @@ bool DeliveryLedger::try_use_retired_key(TimePoint now, NodeAccount& node,
   return node.retired_use_duration < max_retired_use_duration;
 }
 
-void DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id,
+bool DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id,
                                     NodeAccount& node, const Receipt& receipt) {
-  if (receipt.serial < deferred_end_serial_ || receipt.serial >= max_receipt_serial ||
-      node.serials.contains_serial(receipt.serial))
-    return;
+  if (receipt.serial >= max_receipt_serial || node.serials.contains_serial(receipt.serial))
+    return true;
+  if (receipt.serial < deferred_end_serial_) return false;
   const auto account_id = keys_.verify_receipt(wall_time, node_id, receipt);
   if (account_id &&
       (!keys_.is_retired(receipt) || try_use_retired_key(now, node, receipt.key_id.front()))) {
@@ -146,7 +152,7 @@ void DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint
       byte_count = 0;
     } else if (!quotas_.try_spend_bytes(now, *account_id, byte_count)) {
       uncredited_byte_count_ += receipt.byte_count;
-      return;
+      return false;
     }
     if (byte_count > 0) node.byte_counts[receipt.match_tag] += byte_count;
     credited_byte_count_ += byte_count;
@@ -156,6 +162,20 @@ void DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint
   }
   add_serials(node.serials, {receipt.serial, 1});
   ++receipt_count_;
+  return true;
+}
+
+void DeliveryLedger::retry_receipts(TimePoint now) {
+  for (std::size_t count = std::min(waiting_receipts_.size(), max_retries_per_tick); count > 0;
+       --count) {
+    const WaitingReceipt waiting = waiting_receipts_.front();
+    waiting_receipts_.pop_front();
+    const Duration age = now - waiting.time;
+    if (!credit_receipt(now, waiting.wall_time + age, waiting.node_id, nodes_[waiting.node_id],
+                        waiting.receipt) &&
+        age < max_wait_duration)
+      waiting_receipts_.push_back(waiting);
+  }
 }
 
 void DeliveryLedger::set_revoked_nodes(const std::set<std::uint64_t>& node_ids) {
@@ -177,6 +197,7 @@ void DeliveryLedger::update_revocations(RevocationTimes& times,
 void DeliveryLedger::run_tick(TimePoint now) {
   tick_time_ = now;
   keys_.update_generations(now);
+  retry_receipts(now);
   if (now < sweep_time_) return;
   sweep_time_ = now + sweep_interval;
   quotas_.remove_expired(now);

@@ -1,6 +1,7 @@
 // Credits fog nodes with the receipts of their players. See journal/receipts.md.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -46,6 +47,7 @@ class DeliveryLedger {
   [[nodiscard]] ReceiptStatus handle_report(TimePoint now, Duration wall_time,
                                             std::uint64_t node_id, const ReceiptReport& report,
                                             std::size_t max_reply_size);
+  // Nobody may repeat these, so run_tick retries those that are beyond the quota or deferred.
   void handle_final_receipts(TimePoint now, Duration wall_time, const FinalReceipts& receipts);
   // The receipts for earlier bytes arrive after a revocation, so these two take effect once the
   // longest serial has ended. At the start of the process, they do at once.
@@ -99,13 +101,21 @@ class DeliveryLedger {
     Duration retired_use_duration{};             // For how long such receipts have kept arriving.
     std::uint8_t retired_generation = 0;         // The highest of those receipts.
   };
+  struct WaitingReceipt {
+    std::uint64_t node_id = 0;
+    Receipt receipt;
+    TimePoint time;  // These two are of its arrival.
+    Duration wall_time{};
+  };
   using RevocationTimes = std::map<std::uint64_t, TimePoint>;  // When each takes effect.
 
   // For a receipt with a retired key, which a thief could have forged.
   [[nodiscard]] static bool try_use_retired_key(TimePoint now, NodeAccount& node,
                                                 std::uint8_t generation);
-  void credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id, NodeAccount& node,
+  // Returns false if a later call may credit `receipt`.
+  bool credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id, NodeAccount& node,
                       const Receipt& receipt);
+  void retry_receipts(TimePoint now);
   void update_revocations(RevocationTimes& times, const std::set<std::uint64_t>& ids) const;
   [[nodiscard]] Key128 derive_proof_key(std::uint64_t node_id) const;
 
@@ -115,6 +125,7 @@ class DeliveryLedger {
   AccountQuotas quotas_;
   std::map<std::uint64_t, NodeAccount> nodes_;
   std::optional<UsedSerials> stored_serials_;
+  std::deque<WaitingReceipt> waiting_receipts_;
   UsedSerials copied_serials_;
   std::uint32_t process_id_ = 0;  // Zero: no site copies the serials.
   std::uint64_t deferred_end_serial_ = 0;

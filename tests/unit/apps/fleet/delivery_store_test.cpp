@@ -177,6 +177,15 @@ TEST_F(DeliveryStoreTest, IgnoresTheCheckpointOfAnotherSite) {
   EXPECT_TRUE(DeliveryStore({directory, 2}).get_recovered_state().is_null());
 }
 
+TEST(DeliveryExportTest, NeedsNoSecondQueryForAFileThatGrowsBetweenTwoAnswers) {
+  DeliveryExport files;
+  files.add_answer(0, nlohmann::json::parse(R"({"totals": [[1, "", 5]],
+      "files": [{"path": "2027-01-08.0.json", "sites": [0], "version": [5, "open", 1]}]})"));
+  files.add_answer(1, nlohmann::json::parse(R"({"totals": [],
+      "files": [{"path": "copies/0/2027-01-08.0.json", "sites": [0], "version": [6, "open", 2]}]})"));
+  EXPECT_EQ(files.sum_files({}), (DeliveryTotals{{{1, ""}, 5}}));
+}
+
 TEST(MatchNamesTest, KeepsEveryCurrentMatchAndThePreviousOneAmongManyStreams) {
   Controls controls;
   MatchNames names;

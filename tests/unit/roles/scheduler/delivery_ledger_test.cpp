@@ -224,6 +224,19 @@ TEST_F(DeliveryLedgerTest, ReceiptBeyondTheQuotaCountsOnceAGrantHasArrived) {
   EXPECT_EQ(submit_receipt(receipt), 1'000'000);
 }
 
+// The node has failed, and a player sends its last receipts only once.
+TEST_F(DeliveryLedgerTest, FinalReceiptBeyondTheQuotaCountsOnceAGrantHasArrived) {
+  ledger->get_quotas().set_site_count(300);
+  const std::uint64_t proof = compute_serial_proof(send_report({}).proof_key, 1);
+  ledger->handle_final_receipts(TimePoint{time}, time,
+                                {{{node_id, proof, sign_receipt(1, 1'000'000)}}});
+  run_for(2s);
+  EXPECT_EQ(take_byte_count(), 0);
+  ledger->get_quotas().add_grant(ledger->get_quotas().take_requests(TimePoint{time}).at(0));
+  run_for(5s);
+  EXPECT_EQ(take_byte_count(), 1'000'000);
+}
+
 // Offers `rate` to each of `used_count` of 300 schedulers for an hour, and repeats what they
 // refuse. Every third grant is lost if `loses_grants`. Returns the credited rate.
 double measure_credited_mbps(std::size_t used_count, Bitrate rate, bool loses_grants = false) {
