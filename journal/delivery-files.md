@@ -46,6 +46,9 @@ The design first had a flaw. A site moves, nodes repeat the uncopied receipts at
 larger version of the file: those receipts count twice. A file that a new disk restores is therefore *frozen*, and outranks every other version.
 An end-to-end test then found a file that was too new to have any copy, and credited 100.6%. The export now names an open file that its site has continued without.
 
+Freezing had a bug of its own. A site that moved to its former neighbor's machine froze the old copy there, and seeds 5 and 7 lost 10 and 14%. The run passed, because
+the export named a dead site, so it now bounds that loss too. A local copy is used only if the next site has none.
+
 ## A stolen site
 
 The next site could raise a site's files for good, by offering higher copies. With copied serials it could also have blocked all credit.
@@ -72,7 +75,8 @@ site. Its forged receipts at other schedulers [remain open](bugs/stolen-site-rai
 | One site of two loses its disks, with 0.4.0 | 75.0% | 66.2% |
 | The same, now | 99.9% | 99.2% |
 | Seeds 1, 2 and 4 | 99.99% or more, and no node above its count | 100%, 37% and 100%. In seed 2, an edge lost its disk seconds after the joins, which are most of its bytes |
-| Seed 3, in which a site dies | 99.2%, and the export names that site | 100% |
+| Seeds 8, 9 and 12 | 99.95% or more | 100% |
+| Seeds 3, 5, 7, 10 and 11, in which one or two sites die | 96.7 to 99.6%, and the export names those sites | 100% |
 
 ## What it costs
 

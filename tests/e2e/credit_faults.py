@@ -26,6 +26,7 @@ from operator_commands import Operator
 from processes import ProcessPool, stop_process, wait_until
 
 MIN_CREDITED_FRACTION = 0.999
+MAX_DEAD_SITE_LOSS_S = 10  # Of all players' bytes, if the export names the site.
 NODES_PER_SITE = 2
 RECEIPT_PERIOD_S = 3
 # A copy follows a write within 5 s, and a node repeats a receipt after 6 s.
@@ -65,6 +66,7 @@ class CreditRun:
             self.cluster.start_player(bind=f"127.0.0.1:{4000 + site_id}", site_id=site_id)
             for site_id in self.site_ids
         ]
+        self.start_time = time.monotonic()
         wait_for_playback(self.players, 0.01)
         wait_until(lambda: self.export_credit()[0], "a credit", interval_s=1)
         if site_count > 1:
@@ -177,6 +179,7 @@ class CreditRun:
 
     def check_credit(self) -> str:
         """Stops the players, and returns a summary. Raises AssertionError for a wrong export."""
+        playback_duration_s = time.monotonic() - self.start_time
         # A player cannot sign for the stripes that are in transit at its exit.
         self.operator.send_control("end-match")
         for player in self.players:
@@ -203,7 +206,8 @@ class CreditRun:
         assert edge_count <= edge_sent_count, summary
         named_ids = {int(text) for text in re.findall(r"site (\d+) has stopped", errors)}
         assert named_ids <= set(self.dead_site_ids) and bool(named_ids) == bool(errors), summary
-        assert fraction >= MIN_CREDITED_FRACTION or named_ids, summary
+        lost_fraction = len(named_ids) * MAX_DEAD_SITE_LOSS_S / playback_duration_s
+        assert fraction >= MIN_CREDITED_FRACTION - lost_fraction, summary
         return summary
 
 

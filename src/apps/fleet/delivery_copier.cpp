@@ -196,19 +196,21 @@ void DeliveryCopier::restore_files(const std::stop_token& stop_token,
       spdlog::warn("restored {} from its copy", (store_.get_directory() / name).string());
     return is_restored;
   };
-  // This machine has copies of its own site if it was the next site before.
-  const DirectorySnapshot local = copies_.make_snapshot(config_.site_id);
-  restore_state(local.state);
-  for (const auto& [name, version] : select_newer_files(local.versions, store_.list_versions())) {
-    if (std::optional<DayFile> file = copies_.read_file(config_.site_id, name))
-      restore_file(name, std::move(*file));
-  }
   DirectorySnapshot remote;
   if (source_id) {
     Document document{.owner_site_id = config_.site_id};
     fetch_document(stop_token, *source_id, document);
     parse_json(document.content).get_to(remote);
     restore_state(remote.state);
+  }
+  // If the site and its next site have exchanged their machines, this one has the current copy.
+  if (source_id && remote.state.is_null() && remote.versions.empty()) {
+    const DirectorySnapshot local = copies_.make_snapshot(config_.site_id);
+    restore_state(local.state);
+    for (const auto& [name, version] : select_newer_files(local.versions, store_.list_versions())) {
+      if (std::optional<DayFile> file = copies_.read_file(config_.site_id, name))
+        restore_file(name, std::move(*file));
+    }
   }
   has_restored_state_ = true;
   has_restored_files_ =

@@ -183,6 +183,8 @@ bool DeliveryStore::adopt_file(const std::string& name, DayFile file, std::uint3
   if (own_file && !own_file->site_ids.empty() && own_file->site_ids.front() == config_.site_id)
     return false;
   file.add_site(source_id);
+  if (file.site_ids.front() == config_.site_id && file.state == FileState::open)
+    file.state = FileState::closed;
   return import_file(name, std::move(file));
 }
 

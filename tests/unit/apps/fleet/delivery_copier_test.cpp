@@ -246,6 +246,14 @@ TEST_F(DeliveryCopierTest, ExportNamesAFileOfAFormerMachineThatWasNeverCopied) {
   EXPECT_THAT(gaps, testing::ElementsAre(testing::HasSubstr("may count twice")));
 }
 
+TEST_F(DeliveryCopierTest, OldCopyOnTheNewMachineOfASiteHidesNoLaterVersion) {
+  write_file(fs::path{"0/copies/0"} / file_name, make_content(1));
+  write_file(copy_path, make_content(2));
+  start_sites();
+  ASSERT_TRUE(wait_until([&] { return !fs::exists(root / "0/copies/0"); }));
+  EXPECT_EQ(export_bytes(), 1000);
+}
+
 TEST_F(DeliveryCopierTest, CopyOutlivesARestartWithAFullDisk) {
   std::filesystem::create_directories(root / "0/checkpoint");  // Each write of it fails.
   start_sites();
