@@ -144,3 +144,14 @@ Old is b6db2d19, and new is 927f4f2c. The other seeds ran just before its [last 
 
 `test_pools_lend_all_slots_where_the_viewers_are_at_other_sites` failed, with 99.3% of the slots needed against its 99.5%. The old build misses that limit on 8 of 30 seeds and the
 new one on 9, with means of 99.3 and 99.4%. The test now takes the median of ten seeds, with a floor of 95% for each, and its original form is an expected failure.
+
+## After the change to one authority for a match
+
+Each file of `known-bugs/` now has a limit on its violations and skips, at about 1.5 times the measured counts. One expected failure had hidden a rise from 70 to 3,900 skips.
+
+| Change | Schedules |
+|---|---|
+| [Fixed](match-authority.md#evidence) | 100110103, 100110606, 100121247, 100122415, 100124005, 100125097, 100125897, 100126567, 100128602, 100128641, 100128862, 100129321 |
+| Pass without a fix that aims at them, so they are no evidence | 14000690, 14000941, 15001817, 8000487's seed 6, `transient-12000304`. New schedules still break `below_entitlement` and the rules on requests |
+| Passed, and now fail a rule that other saved schedules break too. Not traced | 100000247, 100040615, 15007803 |
+| Break another rule than before | 100121111, 12000078's seed 5, 13000221. 100120393 has no leader, so it also breaks the new `match_request_not_committed` |
