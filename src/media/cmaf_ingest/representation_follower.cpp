@@ -318,6 +318,10 @@ void RepresentationFollower::observe_downloads() {
     const Duration age = context_.now - previous->download->get_download().get_growth_time();
     lead_ = std::clamp<Duration>(get_end_time(previous->segment) - (get_period_time() - age), 0s,
                                  max_lead);
+    // FFmpeg states chunks, but renames each file only when it is complete.
+    delivers_whole_files_ = !previous->download->get_download().get_response().is_chunked &&
+                            age >= representation_.to_duration(segment.duration) * 3 / 4 &&
+                            context_.now - age <= progress_time_ + min_write_pause;
   }
   set_newest_segment(segment);
 }
@@ -339,9 +343,11 @@ void RepresentationFollower::start_segment(const DashSegment& segment) {
   // A short segment, as before a splice, does not shorten the wait for the next one.
   const Duration max_duration = representation_.to_duration(representation_.get_max_duration());
   context_.multiplexer.start_segment(
-      destination_, {timing_.start_time + representation_.to_period_time(segment.time),
-                     representation_.to_duration(segment.duration),
-                     max_duration - std::min(max_duration, representation_.availability_offset)});
+      destination_,
+      {timing_.start_time + representation_.to_period_time(segment.time),
+       representation_.to_duration(segment.duration),
+       max_duration - std::min(max_duration,
+                               delivers_whole_files_ ? 0s : representation_.availability_offset)});
 }
 
 void RepresentationFollower::finish_period() {

@@ -76,7 +76,8 @@ class RepresentationFollower {
   std::set<std::string> announced_names_;   // Of segments without an entry.
   Duration lag_{};                          // These two are the packager's, against its MPD.
   Duration lead_{};
-  TimePoint progress_time_ = context_.now;
+  bool delivers_whole_files_ = false;
+  TimePoint progress_time_ = context_.now;  // When newest_ appeared.
 };
 
 // The URL that the representation's templates are relative to. Throws SourceError.

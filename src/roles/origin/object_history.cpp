@@ -48,6 +48,7 @@ bool ObjectHistory::poll_overlap(TimePoint now, const std::vector<ChainLink>& ch
 bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain) {
   term_start_time_ = now;
   published_objects_ = {config_, chain, chain_duration};
+  restore_lost_reset(published_objects_);
   replay_count_ = omitted_count_ = 0;
   if (chain.empty()) {  // Late input must follow a published chunk, so only the rest is replayed.
     is_replay_late_ = false;
@@ -131,6 +132,23 @@ std::ranges::subrange<ObjectHistory::RunIterator> ObjectHistory::find_comparable
                 : std::ranges::find_if(runs_, [&](const Run& run) { return get_age(run) < 0us; });
   }
   return {begin, std::find_if(begin, runs_.end(), is_reset)};
+}
+
+// A chunk with a reset can expire. The chain is of the present run nevertheless, if it has bytes
+// that followed this origin's last reset, and got them after it.
+void ObjectHistory::restore_lost_reset(PublishedObjects& objects) const {
+  constexpr std::size_t min_body_size = 256;  // Segments of two runs start with the same boxes.
+  const auto reset = std::find_if(runs_.rbegin(), runs_.rend(), [](const Run& run) {
+    return run.get_record().kind == RecordKind::reset;
+  });
+  if (reset == runs_.rend() || find_comparable_runs(objects).end() == runs_.end()) return;
+  const Duration wall_time = config_.get_wall_time(reset->arrival_time);
+  const bool is_published = std::any_of(runs_.rbegin(), reset, [&](const Run& run) {
+    const ObjectRecord record = run.get_record();
+    return record.kind == RecordKind::data && record.body.size() >= min_body_size &&
+           objects.has_record_since(record.object_id, wall_time) && objects.contains_record(record);
+  });
+  if (is_published) objects.insert_reset(wall_time);
 }
 
 bool ObjectHistory::has_overlap(const PublishedObjects& objects) const {

@@ -44,6 +44,7 @@ class ObjectHistory {
   // The runs from the source's restart in `objects` until its next one.
   [[nodiscard]] std::ranges::subrange<RunIterator> find_comparable_runs(
       const PublishedObjects& objects) const;
+  void restore_lost_reset(PublishedObjects& objects) const;
   [[nodiscard]] bool has_overlap(const PublishedObjects& objects) const;
   void release_unpublished_part(TimePoint arrival_time, InputData input);
 

@@ -39,6 +39,7 @@ PublishedObjects::PublishedObjects(const OriginConfig& config, const std::vector
         Range& range = ranges_[record->object_id];
         range.end_offset = *end_offset;
         range.is_complete = record->is_last;
+        range.wall_time = link.chunk->wall_time;
         // A record before the end starts another version.
         range.bodies.erase(range.bodies.lower_bound(record->offset), range.bodies.end());
         if (!range.bodies.empty()) {
@@ -76,6 +77,16 @@ bool PublishedObjects::contradicts_record(const ObjectRecord& record) const {
       return true;
   }
   return false;
+}
+
+bool PublishedObjects::has_record_since(ObjectId id, Duration wall_time) const {
+  const Range* range = find_value(ranges_, id);
+  return range != nullptr && range->wall_time >= wall_time;
+}
+
+void PublishedObjects::insert_reset(Duration wall_time) {
+  std::erase_if(ranges_, [&](const auto& entry) { return entry.second.wall_time < wall_time; });
+  reset_wall_time_ = wall_time;
 }
 
 std::size_t PublishedObjects::get_prefix_size(const ObjectRecord& record) const {

@@ -25,6 +25,10 @@ class PublishedObjects {
   // True if `record` has other bytes than were published, so it is of another version.
   [[nodiscard]] bool contradicts_record(const ObjectRecord& record) const;
   void remove_object(ObjectId id) { ranges_.erase(id); }
+  // True if the last record of that object was published at or after `wall_time`.
+  [[nodiscard]] bool has_record_since(ObjectId id, Duration wall_time) const;
+  // For a restart at `wall_time` whose reset record the chain lacks.
+  void insert_reset(Duration wall_time);
   // How many bytes at the start of a data record's body are published.
   [[nodiscard]] std::size_t get_prefix_size(const ObjectRecord& record) const;
   [[nodiscard]] bool contains_switch_point(std::uint32_t switch_point) const {
@@ -39,6 +43,7 @@ class PublishedObjects {
   struct Range {
     std::uint64_t end_offset = 0;
     bool is_complete = false;
+    Duration wall_time{};                   // Of the last record.
     std::map<std::uint64_t, Bytes> bodies;  // Of the data records, by offset.
   };
 

@@ -388,6 +388,16 @@ TEST_P(NumberedSourceTest, RepresentationThatIsListedLaterIsCarriedFromItsFirstU
   EXPECT_THAT(list_missing_segments(1), IsEmpty());
 }
 
+TEST_P(NumberedSourceTest, FilesThatAppearWholeAreAwaitedAlthoughTheMpdStatesChunks) {
+  get_packager().edit_manifest = [](std::string& text) {
+    boost::replace_all(text, R"(availabilityTimeOffset="0")", R"(availabilityTimeOffset="1.96")");
+  };
+  start_stream();
+  run_for(6s);
+  EXPECT_EQ(puller->get_multiplexer().get_delivery_interval(), 2s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+}
+
 TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
   get_packager().edit_manifest = [](std::string& text) {
     boost::replace_all(text, "<Period>", R"(<Period duration="PT12S">)");

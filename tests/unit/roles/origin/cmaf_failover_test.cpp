@@ -268,6 +268,16 @@ TEST_F(CmafFailoverTest, RestartOfTheSourceIsPublishedOnceIfItPrecedesAFailover)
   expect_exact_objects();
 }
 
+TEST_F(CmafFailoverTest, PreviousRunIsNotReplayedIfTheChainLacksTheReset) {
+  late_origin_indices = {0};
+  restart_source();
+  late_origin_indices.clear();
+  cluster.run_for(4500ms);
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.run_for(8s);
+  expect_exact_objects(read_late_input(cluster.get_leader_index()));
+}
+
 TEST_F(CmafFailoverTest, RestartOfTheSourceDuringAFailoverReplacesTheObjects) {
   for (const std::size_t index : {0, 1}) {
     is_source_stalled = true;
