@@ -314,7 +314,12 @@ bool Gossip::has_quorum(const std::map<std::uint32_t, PeerState>& answers) const
   for (const std::uint32_t index : origin_indexes_) {
     if (answers.contains(index) && !answers.at(index).is_replacement) ++answer_count;
   }
-  return 2 * answer_count > origin_count || 2 * answers.size() > peers_.size();
+  // Replacements have no earlier state, so they are a quorum by themselves only if none is absent.
+  const bool has_earlier_server =
+      !is_replacement_ ||
+      std::ranges::any_of(answers, [](const auto& entry) { return !entry.second.is_replacement; });
+  return 2 * answer_count > origin_count || (has_earlier_server ? 2 * answers.size() > peers_.size()
+                                                                : answers.size() == peers_.size());
 }
 
 bool Gossip::is_merged(std::uint64_t digest) const {

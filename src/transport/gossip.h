@@ -37,7 +37,8 @@ class Gossip {
 
   // `is_origin` concerns this server.
   void set_peers(std::vector<GossipPeer> peers, bool is_origin);
-  // An origin that may have replaced another one is no part of a majority of the origins.
+  // For a server that is newer than its cluster. It is no part of a majority of the origins, and a
+  // majority of all servers must include another kind.
   void set_replacement(bool is_replacement) { is_replacement_ = is_replacement; }
   // Equal states must have equal snapshots.
   void set_snapshot(std::string snapshot);

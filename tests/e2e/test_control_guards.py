@@ -200,3 +200,30 @@ def test_audit_has_each_control_with_its_zero_and_its_own_site(start_cluster) ->
         {"site": 7},
         {"fraction": 0},
     ]
+
+
+def test_majority_with_empty_disks_waits_for_a_server_of_the_older_cluster(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 3)
+    operator = Operator(cluster)
+    operator.send_control("revoke-accounts", "unpaid")
+    old_edge, *new_edges = cluster.get_members("edge")
+    old_scheduler, *new_schedulers = cluster.get_members("scheduler")
+    expected_digest = old_edge.get_metrics()["controls_digest"]
+    new_servers = [*cluster.get_members("origin"), *new_edges, *new_schedulers]
+    for server in (old_edge, old_scheduler, *new_servers):
+        cluster.kill_member(server)
+    path = cluster.directory / "cluster.toml"
+    path.write_text(f"site_list_version = 1\n{path.read_text()}")
+    for server in new_servers:
+        shutil.rmtree(cluster.directory / "data" / server.name)
+        cluster.restart_member(server)
+    edge = new_edges[0]
+    wait_until(
+        lambda: sum("metrics" in server for server in operator.get_status()["servers"]) == 5,
+        "the status of the new servers",
+    )
+    wait_until(lambda: edge.get_metrics()["uptime_seconds"] > 5, "5 s of uptime")
+    assert edge.get_metrics()["controls_catching_up"] == 1
+    cluster.restart_member(old_edge)
+    operator.wait_until_ready(edge)
+    assert edge.get_metrics()["controls_digest"] == expected_digest

@@ -104,6 +104,7 @@ void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
   }
   try {
     create_directories(state_directory);
+    if (server.role != Role::origin) mark_new_origin(state_directory);
     posix::write_text_file(owner_path, owner_text, posix::FileAccess::owner_only);
   } catch (const std::system_error& error) {
     // A server must start on a full disk, but must not store its controls under another's name.

@@ -24,8 +24,9 @@ void write_control_file(const std::filesystem::path& state_directory, const Cont
 // it before the controls are read. Throws like read_control_file and write_control_file.
 void adopt_stored_controls(const std::filesystem::path& state_directory, const KeyRing& keys,
                            ServerName server);
-// Sets StoredControls::is_new_origin, unless there are controls or a log. Call it before the log is
-// opened. An error is only logged: an origin must start on a full disk.
+// Sets StoredControls::is_new_origin, which also applies to a site's servers, unless there are
+// controls or a log. Call it before the log is opened. An error is only logged: an origin must
+// start on a full disk.
 void mark_new_origin(const std::filesystem::path& state_directory);
 
 [[nodiscard]] std::unique_ptr<ControlStorage> open_control_storage(
