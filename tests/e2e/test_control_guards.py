@@ -227,3 +227,19 @@ def test_majority_with_empty_disks_waits_for_a_server_of_the_older_cluster(start
     cluster.restart_member(old_edge)
     operator.wait_until_ready(edge)
     assert edge.get_metrics()["controls_digest"] == expected_digest
+
+
+def test_list_with_remnants_of_its_format_changes_nothing(start_cluster) -> None:
+    operator = Operator(start_cluster(*SMALL_CLUSTER, "--site-count", 1))
+    for action, entries, cause in [
+        ("revoke-accounts", ["alice", "bob\r"], "carriage return"),
+        ("revoke-accounts", ["alice", "-hK2v"], "put -- before"),
+        ("restore-accounts", ["alice,bob"], "add --literal"),
+        ("restore-operator", ["alice "], "trailing space"),
+        ("revoke-nodes", ["\ufeff1", "2"], "byte order mark"),
+    ]:
+        result = operator.send_control(action, *entries, check=False)
+        assert result.returncode != 0 and cause in result.stderr
+    assert operator.get_summary()["controls"] == []
+    operator.send_control("revoke-accounts", "--literal", "--", "cn=a,dc=b", "-hK2v")
+    assert operator.get_summary()["controls"] == ["2 revoked accounts"]

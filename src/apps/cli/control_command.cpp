@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/admin/cluster_summary.h"
+#include "apps/admin/list_entry.h"
 #include "apps/admin/match_controls.h"
 #include "apps/cli/control_request.h"
 #include "apps/cli/match_command.h"
@@ -34,6 +35,7 @@ struct ControlOptions {
   std::string url;
   std::set<std::string> names;
   bool is_forced = false;
+  bool are_names_literal = false;
   std::string stream_name;
   std::string encoder;
   std::uint64_t viewer_count = 0;
@@ -137,7 +139,21 @@ std::vector<std::set<std::string>> split_names(const std::set<std::string>& name
   return batches;
 }
 
+bool is_account_action(ControlAction action) {
+  return action == ControlAction::revoke_accounts || action == ControlAction::restore_accounts;
+}
+
+void validate_lists(const ControlOptions& options, ControlAction action) {
+  for (const std::string& text : options.id_ranges) admin::validate_list_entry(text);
+  if (options.are_names_literal) return;
+  for (const std::string& name : options.names) {
+    admin::validate_list_entry(
+        name, is_account_action(action) ? ". If the account has this name, add --literal" : "");
+  }
+}
+
 int run_control(const ControlOptions& options, ControlAction action) {
+  validate_lists(options, action);
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
   ControlRequest request{
@@ -240,7 +256,12 @@ void add_control_command(CLI::App& app, int& exit_code) {
   add_id_action(ControlAction::revoke_nodes, "Stop using these fog nodes");
   add_id_action(ControlAction::restore_nodes, "Use these fog nodes again");
   const auto add_name_action = [&](ControlAction action, const std::string& help) {
-    add_action(action, help)->add_option("names", options->names)->required();
+    CLI::App* subcommand = add_action(action, help);
+    subcommand->add_option("names", options->names, "After --, a name may start with a hyphen")
+        ->required();
+    if (!is_account_action(action)) return;
+    subcommand->add_flag("--literal", options->are_names_literal,
+                         "Accept names with separators, quotation marks or invisible characters");
   };
   add_name_action(ControlAction::revoke_accounts,
                   "Stop and deny the players of these accounts, named by the claim \"sub\"");
