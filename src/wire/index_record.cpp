@@ -36,6 +36,12 @@ std::optional<SignedRecord> parse_record(ByteView signed_bytes) {
                       {signed_bytes.begin(), signed_bytes.end()}};
 }
 
+Key128 hash_signed_record(const SignedRecord& record) {
+  Key128 hash{};
+  std::copy_n(hash_record(record.signed_bytes).begin(), hash.size(), hash.begin());
+  return hash;
+}
+
 bool verify_record(const SignedRecord& record, std::span<const Key256> origin_keys) {
   const ByteView bytes = record.signed_bytes;
   const Key256 digest = hash_record(bytes.first(bytes.size() - sizeof(Signature)));

@@ -46,6 +46,8 @@ struct IndexRecord {
   // Only release 0.4.0 wrote it, into the span that ends a match: the last chunk before a late
   // `end-match`. The later ones up to `predecessor` belong to no match.
   SequenceNumber match_end_sequence;
+  // Of a span: hash_signed_record of the previous one, whose key a node may no longer accept.
+  std::optional<Key128> previous_hash;
 
   // Of the span that ends a match. Not set if no server knew that match's last chunk.
   [[nodiscard]] SequenceNumber get_last_match_chunk() const {
@@ -64,6 +66,7 @@ struct SignedRecord : IndexRecord {
 [[nodiscard]] SignedRecord sign_record(IndexRecord record, const SigningKey& signing_key);
 // Checks the encoding, the size and the order of the ids and sequences, but not the signature.
 [[nodiscard]] std::optional<SignedRecord> parse_record(ByteView signed_bytes);
+[[nodiscard]] Key128 hash_signed_record(const SignedRecord& record);
 // True if any of `origin_keys` has signed `record`. The last key is tried first.
 [[nodiscard]] bool verify_record(const SignedRecord& record, std::span<const Key256> origin_keys);
 

@@ -65,6 +65,12 @@ const IndexRecord* RecordChain::find_record(SequenceNumber sequence) const {
   return is_certain ? &entry->second : nullptr;
 }
 
+bool RecordChain::has_hash_of(const SignedRecord& record) const {
+  const auto successor = records_.upper_bound(record.id);
+  return successor != records_.end() &&
+         successor->second.previous_hash == hash_signed_record(record);
+}
+
 void RecordChain::append_records(const IndexRequest& request, IndexUpdate& update,
                                  std::size_t max_size) const {
   // Appends the records in (known_id, last_id].

@@ -41,6 +41,8 @@ class RecordChain {
   [[nodiscard]] RecordMap::const_iterator find_entry(SequenceNumber sequence) const;
   // The record that applies to the chunk `sequence`, or nullptr if that is not certain.
   [[nodiscard]] const IndexRecord* find_record(SequenceNumber sequence) const;
+  // True if the held successor of `record` has its hash, which proves it without its signature.
+  [[nodiscard]] bool has_hash_of(const SignedRecord& record) const;
   // True if no record is missing between `entry` and the next held one, which must exist.
   [[nodiscard]] static bool is_linked(RecordMap::const_iterator entry) {
     return std::next(entry)->second.previous_id <= entry->first;

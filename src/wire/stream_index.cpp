@@ -38,14 +38,17 @@ void append_range(std::vector<ChunkRange>& ranges, const ChunkRange& range) {
 
 }  // namespace
 
-bool StreamIndex::apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys) {
+bool StreamIndex::apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys,
+                               const RecordHandler& handle_new_record) {
   if (update.kind > chain_kinds.back()) return false;
   RecordChain& chain = chains_[{update.track_id, update.kind}];
   bool has_changed = false;
   for (const Bytes& signed_bytes : update.signed_records) {
     std::optional<SignedRecord> record = parse_record(signed_bytes);
     if (record && record->track_id == update.track_id && record->kind == update.kind &&
-        !chain.get_records().contains(record->id) && verify_record(*record, origin_keys)) {
+        !chain.get_records().contains(record->id) &&
+        (chain.has_hash_of(*record) || verify_record(*record, origin_keys))) {
+      if (handle_new_record) handle_new_record(*record);
       has_changed |= add_record(std::move(*record));
     }
   }

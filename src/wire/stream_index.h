@@ -12,6 +12,8 @@
 // leader sends such a record at once, before that chunk. Only origins and packagers follow them.
 #pragma once
 
+#include <functional>
+
 #include "wire/record_chain.h"
 
 namespace fogrelay::inline wire {
@@ -35,14 +37,16 @@ struct RangeResolution {
   bool has_unknown_chunks = false;
 };
 
+using RecordHandler = std::function<void(const SignedRecord& record)>;
 using ChainMap = std::map<std::pair<TrackId, ChainKind>, RecordChain>;
 
 // A returned pointer is valid until the next non-const call.
 class StreamIndex {
  public:
-  // Adds the records of `update` that any of `origin_keys` has signed, and then its checkpoint.
-  // Returns true if a record was new.
-  bool apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys);
+  // Adds the records of `update` that any of `origin_keys` has signed, or whose hash a held record
+  // has, and then its checkpoint. Returns true if a record was new.
+  bool apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys,
+                    const RecordHandler& handle_new_record = {});
   // `record` must be authentic and committed. Returns true if it was new.
   bool add_record(SignedRecord record);
   void add_checkpoint(TrackId track_id, ChainKind kind, const IndexCheckpoint& checkpoint) {

@@ -7,7 +7,7 @@
 
 namespace fogrelay::server {
 
-// Sets config.index from the files in `state_directory`, and config.save_index, which writes on
+// Sets config.index from the files in `state_directory`, and config.save_record, which writes on
 // another thread. Errors are only logged, because the origins have the index too.
 void persist_stream_index(edge::EdgeConfig& config, const std::filesystem::path& state_directory);
 

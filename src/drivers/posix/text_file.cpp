@@ -9,6 +9,18 @@
 #include "drivers/posix/file_descriptor.h"
 
 namespace fogrelay::posix {
+namespace {
+
+void write_and_sync(const FileDescriptor& file, std::string_view text,
+                    const std::string& operation) {
+  while (!text.empty()) {
+    text.remove_prefix(static_cast<std::size_t>(
+        check_system_call(write(file.get_value(), text.data(), text.size()), operation)));
+  }
+  check_system_call(fsync(file.get_value()), operation);
+}
+
+}  // namespace
 
 std::string read_text_file(const std::filesystem::path& path, std::size_t max_size) {
   const std::string operation = "cannot read " + path.string();
@@ -45,11 +57,7 @@ void write_text_file(const std::filesystem::path& path, std::string_view text, F
     if (access == FileAccess::everyone) {
       check_system_call(fchmod(file.get_value(), 0644), operation);
     }
-    while (!text.empty()) {
-      text.remove_prefix(static_cast<std::size_t>(
-          check_system_call(write(file.get_value(), text.data(), text.size()), operation)));
-    }
-    check_system_call(fsync(file.get_value()), operation);
+    write_and_sync(file, text, operation);
     check_system_call(rename(temporary_path.c_str(), path.c_str()), operation);
   } catch (const std::system_error&) {
     unlink(temporary_path.c_str());
@@ -59,6 +67,13 @@ void write_text_file(const std::filesystem::path& path, std::string_view text, F
   const FileDescriptor directory{
       check_system_call(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), operation)};
   check_system_call(fsync(directory.get_value()), operation);
+}
+
+void append_text_file(const std::filesystem::path& path, std::string_view text) {
+  const std::string operation = "cannot write " + path.string();
+  write_and_sync(FileDescriptor{check_system_call(
+                     open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), operation)},
+                 text, operation);
 }
 
 }  // namespace fogrelay::posix

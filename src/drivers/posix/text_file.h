@@ -14,5 +14,7 @@ namespace fogrelay::posix {
 enum class FileAccess : std::uint8_t { owner_only, everyone };
 // Replaces `path` atomically and durably. Throws std::system_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text, FileAccess access);
+// Appends durably to an existing file. Throws std::system_error, and may have appended a part.
+void append_text_file(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace fogrelay::posix

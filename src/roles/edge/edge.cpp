@@ -23,7 +23,6 @@ namespace {
 
 constexpr Duration tick_interval = 25ms;
 constexpr Duration maintenance_interval = 250ms;
-constexpr Duration min_index_save_interval = 250ms;
 constexpr Duration sweep_interval = 1s;
 constexpr Duration pause_threshold = 1s;
 constexpr Duration stall_threshold = 2 * tick_interval;
@@ -52,7 +51,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.content_keys = &follower_.get_content_keys();
     context_.index = &follower_.get_index();
     context_.config.get_committed_match = std::bind_front(&StreamIndex::get_match, context_.index);
-    follower_.restore_index(std::move(context_.config.index));
+    follower_.restore_index(std::move(context_.config.index), context_.config.save_record);
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -317,10 +316,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.tracks.add_track(header.track_id).store.mark_expired(header.sequence);
   }
 
-  void handle_index_change(TimePoint now) override {
-    has_unsaved_records_ = true;
-    players_.follow_matches(now);
-  }
+  void handle_index_change(TimePoint now) override { players_.follow_matches(now); }
 
   void prepare_poll(OriginPoll& poll) override { admission_.prepare_poll(poll); }
   void handle_status(TimePoint now, const OriginStatus& status) override {
@@ -340,7 +336,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_tick() {
     tick_time_ = now_ + tick_interval;
     sequencer_.run_tick(now_);
-    save_index();
     context_.queue.release_overdue_stripes(now_);
     measure_egress();
     for (auto& [id, track] : tracks_) track.store.remove_expired(now_);
@@ -380,13 +375,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed};
     control_rate_ += (rate - control_rate_) * control_rate_gain;
     sample_repairs();
-  }
-
-  void save_index() {
-    if (!has_unsaved_records_ || now_ < index_save_time_ || !context_.config.save_index) return;
-    has_unsaved_records_ = false;
-    index_save_time_ = now_ + min_index_save_interval;
-    context_.config.save_index(follower_.get_index());
   }
 
   void save_stream_names() {
@@ -472,8 +460,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   std::uint64_t control_byte_count_ = 0;
   TimePoint now_;
   TimePoint sweep_time_;
-  bool has_unsaved_records_ = false;
-  TimePoint index_save_time_ = infinite_past;  // The earliest of the next save.
   TimePoint tick_time_;
   TimePoint maintenance_time_;
 };

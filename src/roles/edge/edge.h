@@ -44,8 +44,8 @@ struct EdgeConfig : ServerConfig {
   // until an origin sends a catalog.
   std::vector<std::string> stream_names;
   std::function<void(const std::vector<std::string>& names)> save_stream_names;  // Optional.
-  StreamIndex index;                                         // Of the previous process.
-  std::function<void(const StreamIndex& index)> save_index;  // Optional.
+  StreamIndex index;          // Of the previous process.
+  RecordHandler save_record;  // For each new record of the index. Optional.
   // At most how long the datagram that is being handled has waited in the driver's input queue.
   std::function<Duration()> get_input_delay = [] { return Duration{}; };
   DatagramDeferrer defer_datagram;  // Optional; see ChannelServer.

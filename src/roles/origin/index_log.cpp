@@ -91,6 +91,11 @@ std::vector<const SignedRecord*> IndexLog::list_pending_records(TrackId track_id
   return records;
 }
 
+std::optional<Key128> IndexLog::find_span_hash(TrackId track_id, RecordId id) const {
+  const std::optional<LoggedRecord> logged = find_record({track_id, ChainKind::span, id});
+  return logged ? std::optional{hash_signed_record(logged->record)} : std::nullopt;
+}
+
 RecordId IndexLog::get_head_id(TrackId track_id) const {
   const RecordMap* pending = find_value(pending_records_, track_id);
   return pending != nullptr && !pending->empty()

@@ -33,6 +33,8 @@ class IndexLog {
   [[nodiscard]] const StreamIndex& get_index() const { return index_; }
   // The head and its pending ancestors, newest first.
   [[nodiscard]] std::vector<const SignedRecord*> list_pending_records(TrackId track_id) const;
+  // Of a span record, pending or committed. nullopt if the log lacks it.
+  [[nodiscard]] std::optional<Key128> find_span_hash(TrackId track_id, RecordId id) const;
   // The newest span record, pending or committed.
   [[nodiscard]] RecordId get_head_id(TrackId track_id) const;
   // The newest head that is durable together with its ancestors.

@@ -87,7 +87,8 @@ void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const M
                     .match = match,
                     .key_id = key_id,
                     .is_stopped = has_stopped,
-                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
+                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{},
+                    .previous_hash = log_.get_index_log().find_span_hash(track_id_, span_.id)}));
   span_ = static_cast<const IndexRecord&>(record);
   span_generation_ = generation;
   log_.add_record(record, RecordState::pending);

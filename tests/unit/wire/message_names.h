@@ -164,7 +164,7 @@ BOOST_DESCRIBE_STRUCT(IndexUpdate, (), (track_id, kind, checkpoint, signed_recor
 BOOST_DESCRIBE_STRUCT(IndexRecord, (),
                       (track_id, kind, id, previous_id, first_sequence, predecessor, wall_time,
                        match, key_id, is_stopped, recovered_sequence, period, cue_section,
-                       cue_offset, cue_frame_time, match_end_sequence))
+                       cue_offset, cue_frame_time, match_end_sequence, previous_hash))
 BOOST_DESCRIBE_STRUCT(PendingRecords, (), (signed_records))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))

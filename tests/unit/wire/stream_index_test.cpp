@@ -144,6 +144,32 @@ TEST_F(StreamIndexTest, RejectsAlteredRecordsAndThoseOfAnotherTrack) {
   EXPECT_FALSE(client.apply_update({.track_id = {4}, .signed_records = {signed_bytes}}, keys));
 }
 
+TEST_F(StreamIndexTest, RecordOfARetiredKeyIsAcceptedOnlyByItsSuccessorsHash) {
+  const auto sign_span = [](std::uint32_t index, const SignedRecord& previous,
+                            const SigningKey& key, std::uint32_t key_id = 0) {
+    return sign_record({.track_id = track_id,
+                        .id = make_sequence(1, index),
+                        .previous_id = previous.id,
+                        .first_sequence = make_sequence(1, index),
+                        .key_id = key_id,
+                        .previous_hash = hash_signed_record(previous)},
+                       key);
+  };
+  const SigningKey retired_key = derive_signing_key(expand_test_seed(77));
+  const SignedRecord first = sign_span(1, {}, retired_key);
+  const SignedRecord second = sign_span(2, first, retired_key);
+  const SignedRecord forged = sign_span(2, first, retired_key, 9);
+  const SignedRecord third = sign_span(3, second, signing_key);
+  client.apply_update(
+      {.track_id = track_id,
+       .signed_records = {third.signed_bytes, forged.signed_bytes, first.signed_bytes}},
+      keys);
+  EXPECT_EQ(client.get_chain(track_id).get_records().size(), 1U);
+  client.apply_update(
+      {.track_id = track_id, .signed_records = {second.signed_bytes, first.signed_bytes}}, keys);
+  EXPECT_EQ(client.get_chain(track_id).get_records().size(), 3U);
+}
+
 TEST(RecordChainTest, FindsTheNewestHoleAfterInsertionsInAnyOrder) {
   constexpr std::uint32_t record_count = 2 * get_max_record_count(ChainKind::period);
   std::vector<std::uint32_t> indices(record_count);

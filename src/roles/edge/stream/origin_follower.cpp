@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration poll_interval = 100ms;
 constexpr Duration paging_interval = 10ms;
+// In one round of polls. A new edge copies up to 160,000 records, and must serve meanwhile.
+constexpr std::size_t max_paging_track_count = 4;
 constexpr Duration answer_timeout = 1s;
 constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
@@ -43,11 +45,11 @@ bool OriginFollower::handle_datagram(TimePoint now, const Address& source, ByteV
 
 void OriginFollower::handle_timeout(TimePoint now) {
   client_.handle_timeout(now);
-  if (now >= poll_time_) send_polls(now);
+  if (now >= std::min(poll_time_, paging_time_)) send_polls(now);
 }
 
 TimePoint OriginFollower::get_next_timeout() const {
-  return std::min(poll_time_, client_.get_next_timeout());
+  return std::min({poll_time_, paging_time_, client_.get_next_timeout()});
 }
 
 bool OriginFollower::is_current(TimePoint now) const {
@@ -62,8 +64,29 @@ Duration OriginFollower::get_clock_uncertainty(TimePoint now, std::uint32_t epoc
   return reading == readings.end() ? poll_interval : std::min(reading->uncertainty, answer_timeout);
 }
 
+bool OriginFollower::lacks_records(TrackId track_id) const {
+  return std::ranges::any_of(chain_kinds, [&](ChainKind kind) {
+    return index_.get_chain(track_id, kind).find_missing_id().is_set();
+  });
+}
+
+std::set<TrackId> OriginFollower::select_paging_tracks() {
+  std::set<TrackId> track_ids;
+  auto entry = tracks_.upper_bound(paging_cursor_);
+  for (std::size_t count = tracks_.size(); count > 0 && track_ids.size() < max_paging_track_count;
+       --count, ++entry) {
+    if (entry == tracks_.end()) entry = tracks_.begin();
+    if (lacks_records(entry->first) || index_.get_chain(entry->first).get_records().empty())
+      track_ids.insert(paging_cursor_ = entry->first);
+  }
+  return track_ids;
+}
+
 void OriginFollower::send_polls(TimePoint now) {
-  poll_time_ = now + poll_interval;
+  const std::set<TrackId> paging_ids = select_paging_tracks();
+  const bool polls_all = now >= poll_time_ || paging_ids.size() == tracks_.size();
+  if (polls_all) poll_time_ = now + poll_interval;
+  paging_time_ = infinite_future;
   const std::vector<OriginLink>& links = client_.get_links();
   const auto is_heard = [&](const OriginLink& link) {
     return link.status.role != OriginRole::recovering &&
@@ -78,13 +101,18 @@ void OriginFollower::send_polls(TimePoint now) {
         !has_source && is_heard(links[index]) && links[index].status.epoch == epoch_;
     has_source |= needs_relay;
     for (const auto& [track_id, track] : tracks_) {
+      const bool is_paging = paging_ids.contains(track_id);
+      if (!polls_all && !is_paging) continue;
+      const bool requests_all = is_paging || (!index_.get_chain(track_id).get_records().empty() &&
+                                              !lacks_records(track_id));
       const PublicationProof proof = client_.get_publication_proof(track_id);
       OriginPoll poll{.kind = OriginClientKind::edge,
                       .needs_relay = needs_relay,
                       .latest_sequence = proof.sequence,
                       .key_id = proof.key_id,
                       .track_id = track_id,
-                      .index_requests = {index_.make_request(track_id, {})}};
+                      .index_requests = {index_.make_request(
+                          track_id, requests_all ? SequenceNumber{} : live_position)}};
       poll.publication_mac = proof.mac;
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
@@ -104,10 +132,9 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
 }
 
 void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {
-  if (!index_.apply_update(update, keys_.get_origin_keys())) return;
+  if (!index_.apply_update(update, keys_.get_origin_keys(), save_record_)) return;
   // A new packager serves nothing until it has all pages.
-  if (index_.get_chain(update.track_id, update.kind).find_missing_id().is_set())
-    poll_time_ = std::min(poll_time_, now + paging_interval);
+  if (lacks_records(update.track_id)) paging_time_ = std::min(paging_time_, now + paging_interval);
   listener_.handle_index_change(now);
 }
 

@@ -39,7 +39,10 @@ class OriginFollower final : private OriginClientListener {
   // Missing chunks up to this age are fetched. By default it just exceeds the playout deadline.
   void set_history_duration(Duration duration) { history_duration_ = duration; }
   // `index` is that of a previous process. Call it before any other method.
-  void restore_index(StreamIndex index) { index_ = std::move(index); }
+  void restore_index(StreamIndex index, RecordHandler save_record = {}) {
+    index_ = std::move(index);
+    save_record_ = std::move(save_record);
+  }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);
@@ -85,6 +88,9 @@ class OriginFollower final : private OriginClientListener {
   // False if the chunk may follow a span record that is newer than all of the index.
   [[nodiscard]] bool is_indexed(const ChunkHeader& header) const;
   void add_catalog_tracks(TimePoint now);
+  [[nodiscard]] bool lacks_records(TrackId track_id) const;
+  // The next tracks that request a page of records. The others request only their newest record.
+  [[nodiscard]] std::set<TrackId> select_paging_tracks();
   void send_polls(TimePoint now);
   void request_predecessors(TimePoint now, const ChunkHeader& header, Duration lifetime);
 
@@ -93,7 +99,10 @@ class OriginFollower final : private OriginClientListener {
   const TrustedKeys& keys_;
   OriginClient client_;
   StreamIndex index_;
+  RecordHandler save_record_;
   TimePoint poll_time_;
+  TimePoint paging_time_ = infinite_future;
+  TrackId paging_cursor_;
   TimePoint answered_time_ = infinite_past;
   TimePoint confirmation_time_ = infinite_past;
   bool has_caught_up_ = false;

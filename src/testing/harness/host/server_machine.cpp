@@ -105,7 +105,7 @@ void ServerMachine::crash_machine(checker::RunTime time, scenario::DiskState dis
 
 void ServerMachine::persist_index(edge::EdgeConfig& config) {
   config.index = stored_index_;
-  config.save_index = [this](const StreamIndex& index) { stored_index_ = index; };
+  config.save_record = [this](const SignedRecord& record) { stored_index_.add_record(record); };
 }
 
 void ServerMachine::write_controls(const StoredControls& controls) {

@@ -19,7 +19,7 @@ class ServerMachine final : public NodeProxy, ReplicaDriver, ControlStorage {
 
   // The disk of an edge or a scheduler. An origin's log is in its OriginBackend.
   [[nodiscard]] Storage& get_disk() { return disk_; }
-  // Sets config.index and config.save_index, as the state directory of an edge does.
+  // Sets config.index and config.save_record, as the state directory of an edge does.
   void persist_index(edge::EdgeConfig& config);
   // `config` is that of `role`. The process's clock is the harness's plus `clock_origin`.
   void start_replica(const ServerConfig& config, Node& role, TimePoint now, Duration clock_origin);

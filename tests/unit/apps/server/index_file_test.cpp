@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "wire/jwt_encoding.h"
 #include "wire/stream_access.h"
 
 namespace fogrelay::server {
@@ -24,17 +25,21 @@ class IndexFileTest : public testing::Test {
     persist_stream_index(config, directory);
     return config;
   }
+  [[nodiscard]] SignedRecord create_span(std::uint32_t index = 1, TrackId track_id = {}) const {
+    return sign_record({.track_id = track_id,
+                        .id = {next_epoch.value + index},
+                        .first_sequence = next_epoch,
+                        .predecessor = last_sequence,
+                        .match = {stream_id, 2}},
+                       signing_key);
+  }
   // Adds a span after `last_sequence`, and waits for the file.
   void save_span(edge::EdgeConfig& config) const {
-    config.index.add_record(sign_record({.id = next_epoch.get_next(),
-                                         .first_sequence = next_epoch,
-                                         .predecessor = last_sequence,
-                                         .match = {stream_id, 2}},
-                                        derive_signing_key({})));
-    config.save_index(config.index);
-    while (!exists(directory / "stream-index.json")) std::this_thread::sleep_for(1ms);
+    config.save_record(create_span());
+    config.save_record = {};
   }
 
+  const SigningKey signing_key = derive_signing_key({});
   const fs::path directory =
       fs::temp_directory_path() / ("fogrelay-index-file-test-" + std::to_string(getpid()));
   const std::uint64_t stream_id = derive_stream_id("main");
@@ -64,9 +69,53 @@ TEST_F(IndexFileTest, RecordsOfAnotherClusterAreDiscarded) {
   EXPECT_TRUE(start_edge(Key256{1}).index.get_chain({}).get_records().empty());
 }
 
+TEST_F(IndexFileTest, FileOfRelease040IsConverted) {
+  std::ofstream(directory / "stream-index.json")
+      << "[\"" << encode_base64url(create_span().signed_bytes) << "\"]";
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(start_edge().index.get_chain({}).get_records().size(), 1U);
+  EXPECT_FALSE(exists(directory / "stream-index.json"));
+}
+
+TEST_F(IndexFileTest, FileOfOver16MiBIsRead) {
+  constexpr std::uint16_t track_count = 20;
+  for (TrackId track_id; track_id.value < track_count; ++track_id.value) {
+    const edge::EdgeConfig config = start_edge();
+    for (std::uint32_t index = 1; index <= 1024; ++index) {
+      IndexRecord record{
+          .track_id = track_id, .id = {next_epoch.value + index}, .first_sequence = next_epoch};
+      record.cue_section.resize(900);
+      config.save_record(sign_record(record, signing_key));
+    }
+  }
+  ASSERT_GT(file_size(directory / "stream-index.log"), 16U << 20);
+  const StreamIndex index = start_edge().index;
+  EXPECT_EQ(index.get_chains().size(), track_count);
+  for (const auto& [key, chain] : index.get_chains()) EXPECT_EQ(chain.get_records().size(), 1024U);
+}
+
+TEST_F(IndexFileTest, FileDoesNotGrowWithTheRestartsOrTheRecordsThatAChainDrops) {
+  for (std::uint32_t index = 1; index < 30'000;) {
+    const edge::EdgeConfig config = start_edge();
+    for (int count = 0; count < 1000; ++count) config.save_record(create_span(index++));
+  }
+  EXPECT_LT(file_size(directory / "stream-index.log"), 2U << 20);
+}
+
+TEST_F(IndexFileTest, FailedWriteIsRepeatedWithoutAFurtherRecord) {
+  const edge::EdgeConfig config = start_edge();
+  fs::remove(directory);
+  config.save_record(create_span());
+  std::this_thread::sleep_for(100ms);
+  fs::create_directories(directory);
+  for (int count = 0; count < 3000 && !exists(directory / "stream-index.log"); ++count)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(start_edge().index.get_chain({}).get_records().size(), 1U);
+}
+
 TEST_F(IndexFileTest, DamagedFilesDoNotPreventTheStart) {
   for (const char* text : {"", "{", "[1]", R"(["!"])", R"([{"track_id":0,"breaks":[{}]}])"}) {
-    for (const char* name : {"match-breaks.json", "stream-index.json"})
+    for (const char* name : {"match-breaks.json", "stream-index.json", "stream-index.log"})
       std::ofstream(directory / name) << text;
     EXPECT_TRUE(start_edge().index.get_chains().empty()) << text;
   }

@@ -88,7 +88,12 @@ TEST_P(IndexReplicationTest, RecordsOfARetiredKeyReachANewEdge) {
   cluster.start_node(cluster.options.origin_count);
   cluster.run_for(3s);
   EXPECT_EQ(find_last_match_chunk(cluster), last_sequence);
-  // A player that trusts only the active key can verify the current span.
+  // A player that trusts only the active key can verify all spans.
+  StreamIndex player_index;
+  const IndexUpdate update = get_edge_index(cluster).make_update({}, max_message_size);
+  player_index.apply_update(update, std::vector<Key256>{cluster.keys->list_origin_keys().back()});
+  EXPECT_EQ(player_index.get_chain({}).get_records().size(),
+            get_edge_index(cluster).get_chain({}).get_records().size());
   EXPECT_TRUE(verify_record(*get_edge_index(cluster).get_chain({}).find_newest_record(),
                             {&cluster.keys->get_active().certificate.origin_public_key, 1}));
 }

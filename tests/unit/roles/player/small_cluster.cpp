@@ -90,8 +90,8 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
       if (observe_player) observe_player(id, sample);
     };
     edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
-    edge_config.save_index = [this, index = edge_configs_.size()](const StreamIndex& saved_index) {
-      edge_configs_.at(index).second.index = saved_index;
+    edge_config.save_record = [this, index = edge_configs_.size()](const SignedRecord& record) {
+      edge_configs_.at(index).second.index.add_record(record);
     };
     edge_config.save_stream_names = [this, index = edge_configs_.size()](const auto& names) {
       edge_configs_.at(index).second.stream_names = names;
