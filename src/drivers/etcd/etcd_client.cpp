@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
@@ -21,7 +22,7 @@ using TcpStream = boost::beast::tcp_stream;
 using Request = beast_http::request<beast_http::string_body>;
 
 // A frozen member, or one that has lost etcd's own leader, accepts a request and never answers.
-constexpr Duration attempt_timeout = 300ms;
+constexpr Duration request_timeout = 3s;
 constexpr std::size_t max_response_size = 64 << 10;  // A response holds at most one key.
 
 // The stream's timeout applies only to asynchronous operations.
@@ -68,7 +69,7 @@ void perform_handshake(asio::io_context& context, asio::ssl::stream<TcpStream&>&
 }  // namespace
 
 nlohmann::json post_json(const EtcdMember& member, const std::string& target,
-                         const nlohmann::json& body) {
+                         const nlohmann::json& body, const std::stop_token& stop_token) {
   const Address& address = member.address;
   const asio::ip::address ip = address.is_ipv4()
                                    ? asio::ip::address{asio::ip::address_v4{address.get_ipv4()}}
@@ -79,7 +80,9 @@ nlohmann::json post_json(const EtcdMember& member, const std::string& target,
 
   asio::io_context context;
   TcpStream stream{context};
-  stream.expires_after(attempt_timeout);
+  stream.expires_after(request_timeout);
+  const std::stop_callback stop_callback{stop_token,
+                                         [&] { asio::post(context, [&] { stream.close(); }); }};
   run_operation(context, [&](auto handler) { stream.async_connect({ip, address.port}, handler); });
   if (member.tls_context == nullptr) return exchange_messages(context, stream, request);
 
@@ -87,7 +90,6 @@ nlohmann::json post_json(const EtcdMember& member, const std::string& target,
   stream.socket().set_option(asio::ip::tcp::no_delay{true});
   asio::ssl::stream<TcpStream&> tls_stream{stream, *member.tls_context};
   perform_handshake(context, tls_stream, ip);
-  stream.expires_after(attempt_timeout);
   return exchange_messages(context, tls_stream, request);
 }
 

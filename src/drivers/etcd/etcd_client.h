@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <stop_token>
 #include <string>
 
 #include "base/address.h"
@@ -18,8 +19,8 @@ struct EtcdMember {
   TlsContext* tls_context = nullptr;  // If set, the member's certificate must name its IP address.
 };
 
-// Throws std::exception on any failure, a timeout included.
+// Throws std::exception on any failure, including a timeout and a request of `stop_token`.
 nlohmann::json post_json(const EtcdMember& member, const std::string& target,
-                         const nlohmann::json& body);
+                         const nlohmann::json& body, const std::stop_token& stop_token = {});
 
 }  // namespace fogrelay::etcd

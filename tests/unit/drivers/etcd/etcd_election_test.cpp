@@ -161,6 +161,25 @@ TEST_F(EtcdElectionTest, MovesPastFrozenAndDeadMembers) {
               testing::HasSubstr(format_address(frozen_member.address)));
 }
 
+TEST_F(EtcdElectionTest, FrozenMembersDoNotDelayAnother) {
+  const std::array<SilentListener, 12> frozen_members;
+  EtcdOptions options{.request_timeout = 3s};
+  for (const SilentListener& member : frozen_members) options.endpoints.push_back(member.address);
+  options.endpoints.push_back(address_);
+  EXPECT_THAT(Candidate{options}.run_campaign({}), FieldsAre(false, 0, ""));
+}
+
+TEST(EtcdClientTest, AcceptsTheLateAnswerOfADistantMember) {
+  const SilentListener member;
+  Candidate candidate{{.endpoints = {member.address}}};
+  candidate.election->start_campaign({}, {});
+  const posix::FileDescriptor connection{accept(member.descriptor.get_value(), nullptr, nullptr)};
+  std::this_thread::sleep_for(500ms);
+  const std::string_view response = "HTTP/1.1 200 OK\r\nContent-Length: 13\r\n\r\n{\"header\":{}}";
+  std::ignore = send(connection.get_value(), response.data(), response.size(), MSG_NOSIGNAL);
+  EXPECT_THAT(candidate.wait_for_result(), FieldsAre(false, 0, ""));
+}
+
 TEST(EtcdClientTest, AbandonsAnOversizedResponse) {
   OversizedHttpServer server;
   EXPECT_THAT([&] { post_json({.address = server.get_address()}, "/", {}); },
