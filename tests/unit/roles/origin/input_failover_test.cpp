@@ -1,5 +1,6 @@
 // No input that an origin has received is lost or repeated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/origin/late_chunk.h"
 #include "test_cluster.h"
@@ -51,7 +52,7 @@ class InputFailoverTest : public testing::Test {
       const RecordedChunk& chunk = *chunks[index];
       if (chunk.input_time < start_time) continue;
       const Bytes gap = late_input.copy_gap(chunk.header.sequence, chunks[index + 1]->header);
-      ASSERT_EQ(chunk.input_offset + chunk.payload.size() + gap.size(),
+      EXPECT_EQ(chunk.input_offset + chunk.payload.size() + gap.size(),
                 chunks[index + 1]->input_offset);
     }
   }
@@ -112,6 +113,19 @@ TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChu
   for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = true;
   cluster.run_for(100s);
   EXPECT_FALSE(cluster.read_log(1).has_late_input);
+}
+
+TEST_F(InputFailoverTest, OpenBugFailoverBetweenDifferentBytesStoresTheRestOfAFrame) {
+  // The leader's last chunk ends inside a frame, whose other bytes differ between the origins.
+  cluster.get_host(0).modify_input = [this](InputData& input) {
+    if (cluster.now < TimePoint{7300ms}) return;
+    input.bytes = input.bytes.first(input.bytes.size() / 2);
+    cluster.get_host(0).receives_input = false;
+  };
+  cluster.get_host(0).modify_frame = [](Bytes& frame) { ++frame.front(); };
+  cluster.run_for(6s);
+  ASSERT_EQ(count_discontinuities(), 1);
+  EXPECT_NONFATAL_FAILURE(expect_stored_input(1), "input_offset");
 }
 
 TEST_F(InputFailoverTest, FailoverDuringAStallStoresEachByteOnce) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -268,6 +269,21 @@ TEST_P(InputHistoryTest, DifferentInputContinuesAtTheKeyframeThatArrivedDuringTh
   const auto discontinuities = finish_failover();
   ASSERT_EQ(discontinuities.size(), 2U);
   for (const RecordedChunk* chunk : discontinuities) EXPECT_EQ(chunk->input_time, TimePoint{5s});
+}
+
+TEST_P(InputHistoryTest, OpenBugTermWithoutARecentKeyframeContinuesAtTheNextOne) {
+  start_stream(4100ms);
+  for (const std::size_t index : {0, 1, 2}) cluster_.set_isolated(index, true);
+  cluster_.run_for(2400ms);
+  for (const std::size_t index : {0, 1, 2}) cluster_.set_isolated(index, false);
+  cluster_.run_for(3s);
+  const auto chunks = cluster_.get_published_chunks();
+  const auto first = std::find_if(chunks.rbegin(), chunks.rend(), [](const RecordedChunk* chunk) {
+    return chunk->header.is_discontinuity;
+  });
+  ASSERT_NE(first, chunks.rend());
+  const TimePoint input_time = (*first)->input_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(input_time, TimePoint{7s}), "input_time");
 }
 
 TEST_P(InputHistoryTest, AmbiguousPositionIsADiscontinuity) {
