@@ -51,7 +51,7 @@ A changed initialization segment is a restart, and each segment's first byte wai
 so it is withheld until it advances or goes back. The times in `mvhd`, `tkhd` and `mdhd` do not count if they change within 3 s, or a just-in-time packager would restart each second.
 
 An older manifest was a restart after 2 s, which a cache also causes. Now the origin downloads its last segment, and compares that with what it has carried. Without such a segment,
-a manifest that is over four segments older is a restart at once, and any other after a segment duration.
+a manifest that is over four segments older is a restart at once, and any other if it still advances after a segment duration.
 
 A new run is carried from its first segment, and an origin with uploads starts with those in its store.
 

@@ -104,7 +104,9 @@ bool DashFollower::check_version(const Mpd& mpd) {
     regression_check_.handle_newest_manifest();
     return true;
   }
-  OlderManifest manifest;
+  OlderManifest manifest{.version = {static_cast<std::uint64_t>(mpd.publish_time / 1ms),
+                                     get_position(mpd, {}).part_count},
+                         .has_other_run_id = has_other_start};
   if (const Period* period = mpd.find_last_video_period()) {
     const Representation& video = period->videos.front();
     manifest.segment_duration =

@@ -9,6 +9,8 @@ constexpr Duration min_poll_interval = 25ms;
 constexpr Duration retry_interval = 200ms;
 constexpr Duration blocking_timeout = 500ms;
 constexpr Duration withdrawal_timeout = 1500ms;  // Then a missing object is left to the CDN.
+// A missing name may be the first one of a restarted packager, whose manifest follows in this time.
+constexpr Duration revival_delay = 1500ms;
 constexpr Duration pull_retry_timeout = 10s;
 
 }  // namespace
@@ -133,6 +135,7 @@ void MediaDownload::discard_published_bytes() {
 
 void MediaDownload::publish_bytes() {
   if (is_response_published_ || !has_usable_response()) return;
+  if (is_withdrawn_ && context_.now < response_time_.value_or(context_.now) + revival_delay) return;
   if (replacement_count_ != download_.get_replacement_count()) {
     replacement_count_ = download_.get_replacement_count();
     discard_published_bytes();

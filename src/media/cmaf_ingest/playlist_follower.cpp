@@ -129,7 +129,8 @@ void PlaylistFollower::handle_playlist(std::string_view text) {
 }
 
 void PlaylistFollower::handle_older_playlist(const MediaPlaylist& playlist) {
-  OlderManifest manifest{playlist_->get_version().sequence - playlist.get_version().sequence,
+  OlderManifest manifest{playlist.get_version(),
+                         playlist_->get_version().sequence - playlist.get_version().sequence,
                          playlist.target_duration};
   for (const HlsSegment& segment : std::views::reverse(playlist.segments)) {
     if (segment.parts.empty() && !segment.resource) continue;

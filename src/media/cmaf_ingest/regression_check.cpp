@@ -15,7 +15,10 @@ void RegressionCheck::handle_newest_manifest() { regression_time_.reset(); }
 
 void RegressionCheck::handle_older_manifest(const OlderManifest& manifest) {
   regression_time_ = regression_time_.value_or(context_.now);
+  // The last uploads of a packager may be reordered. Only a running one advances.
+  const bool has_advanced = std::exchange(version_, manifest.version) < manifest.version;
   has_restarted_ |=
+      (has_advanced || manifest.has_other_run_id) &&
       context_.now - *regression_time_ > std::max(min_restart_timeout, manifest.segment_duration);
   if (!manifest.last_url || !context_.fingerprints.find_fingerprint(manifest.last_url->target)) {
     has_restarted_ |= manifest.missing_segment_count > max_cache_lag_segment_count;

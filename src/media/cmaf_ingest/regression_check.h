@@ -6,8 +6,10 @@
 namespace fogrelay::cmaf_ingest {
 
 struct OlderManifest {
+  cmaf::DocumentVersion version;
   std::uint64_t missing_segment_count = 0;  // At its end, against the newest version.
   Duration segment_duration{};
+  bool has_other_run_id = false;
   std::optional<HttpUrl> last_url;  // Of the last whole object that it lists.
 };
 
@@ -22,6 +24,7 @@ class RegressionCheck {
  private:
   SourceContext& context_;
   std::optional<TimePoint> regression_time_;  // Since then, each response was an older version.
+  cmaf::DocumentVersion version_;             // Of the last of them.
   bool has_restarted_ = false;
   std::optional<Download> download_;  // Of the last listed object.
   std::string compared_name_;

@@ -322,6 +322,33 @@ TEST_P(ListedSourceTest, RestartThatOnlyTheListedSegmentsShowIsNoticed) {
   EXPECT_THAT(list_missing_segments(1), IsEmpty());
 }
 
+TEST_P(ListedSourceTest, OlderManifestThatStaysAfterThePackagersEndIsNoRestart) {
+  const std::string path = GetParam().layout >= Layout::hls ? "/video.m3u8" : "/live.mpd";
+  start_stream();
+  const std::shared_ptr<MockFile> older = server.files[path];
+  run_for(1500ms);
+  is_packager_running = false;
+  server.files[path] = older;
+  run_for(8s);
+  EXPECT_EQ(restart_count, 0U);
+}
+
+TEST_P(ListedSourceTest, NewRunsFirstSegmentIsNotTakenForALostOne) {
+  server.streams_open_files = true;
+  start_stream(/*is_pushed=*/true);
+  restart_packager().lost_paths = {"/video-1.m4s"};
+  server.files.clear();
+  run_for(11s);
+  restart_packager().initialization_seed = 1;
+  get_packager().edit_manifest = [this](std::string& text) {  // Its first manifest is late.
+    if (server.time < get_packager().start_time + 2500ms) text = "invalid";
+  };
+  for (const Duration end_time = server.time + 2500ms; server.time < end_time;) {
+    run_for(step_duration);
+    ASSERT_EQ(read_object("/video-1.m4s"), "");
+  }
+}
+
 TEST_P(ListedSourceTest, OlderManifestFromACacheIsIgnored) {
   const std::string path = GetParam().layout >= Layout::hls ? "/video.m3u8" : "/live.mpd";
   start_stream();
