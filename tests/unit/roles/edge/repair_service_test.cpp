@@ -8,18 +8,55 @@
 namespace fogrelay::edge {
 namespace {
 
-TEST(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsTrack) {
+class RepairServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    context.index = &index;
+    open_viewer_channel(now, context, network, peer);
+    sessions.apply_event(now, peer, event::AdoptLease{});
+    sessions.get_session(peer).track = context.tracks.find_track({});
+  }
+
   RecordingNetwork network;
   IdleListener listener;
   const TimePoint now{1s};
+  StreamIndex index;
   EdgeContext context{make_edge_config(), network, listener, now};
-  const StreamIndex index;
-  context.index = &index;
   PlayerSessions sessions{context};
   const PeerIndex peer = 0;
-  open_viewer_channel(now, context, network, peer);
-  sessions.apply_event(now, peer, event::AdoptLease{});
-  sessions.get_session(peer).track = context.tracks.find_track({});
+};
+
+TEST_F(RepairServiceTest, SendsNoChunkAfterTheMatchOfTheRequester) {
+  const auto last_sequence = SequenceNumber::from_parts(1, 5);
+  const auto next_sequence = SequenceNumber::from_parts(1, 6);
+  const auto first_id = RecordId::from_parts(1, 0);
+  index.add_record({{.id = first_id, .first_sequence = first_id, .match = {1, 0}}, {}});
+  index.add_record({{.id = RecordId::from_parts(1, 1),
+                     .previous_id = first_id,
+                     .first_sequence = next_sequence,
+                     .predecessor = last_sequence,
+                     .match = {1, 2}},
+                    {}});
+  for (const SequenceNumber sequence : {last_sequence, next_sequence}) {
+    context.tracks.find_track({})->store.add_chunk({.sequence = sequence}, now,
+                                                   Bytes(data_stripe_count * 16));
+  }
+  const RepairRequest request{.requests = {{last_sequence, 0b1}, {next_sequence, 0b1}},
+                              .is_catch_up = true};
+  const auto is_queued = [this](SequenceNumber sequence) {
+    return context.queue.get_queued_mask(peer, {{}, sequence}, 0b1) != 0;
+  };
+
+  sessions.get_session(peer).match = MatchId{1, 0};
+  handle_repair_request(context, sessions, now, peer, request);
+  EXPECT_TRUE(is_queued(last_sequence));
+  EXPECT_FALSE(is_queued(next_sequence));
+  sessions.get_session(peer).match = MatchId{1, 2};
+  handle_repair_request(context, sessions, now, peer, request);
+  EXPECT_TRUE(is_queued(next_sequence));
+}
+
+TEST_F(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsTrack) {
   const auto sequence = SequenceNumber::from_parts(1, 5);
   context.queue.add_stripes(peer, {{}, sequence}, 0b11, Delivery::catch_up);
 
