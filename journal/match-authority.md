@@ -67,6 +67,14 @@ the only true entry, so those cases stay, each with its own count in the checker
 | The last chunks of a rendition that is removed from the origins' file, if all edges restart too | No leader writes another record of that track, and an edge stores no checkpoint. A final record for a removed track would need the origin to keep its configuration. Not attempted |
 | A player that reaches no edge after an origin's outage of 30 s skips what fog nodes deliver | Only edges give keys. An origin that was away for longer may have been replaced, so it cannot know that its key is still that of the current match. The skips are logged |
 
+## Evidence
+
+| Check | Result |
+|---|---|
+| The thirteen saved schedules with a wrong log, a wrong key or a skip of a delivered chunk | None breaks such a rule, and all but 100121111 moved to `scenarios/random/`. The four untraced ones were not traced singly |
+| Seeds 100127413, 100127455, 100040343 and 100064018, which skipped delivered chunks or logged the wrong track | None does now. The first three were never traced, so a moved trajectory may explain it |
+| Ten runs on real processes: a rollout and a denial in an outage, a silent scheduler, an edge's restart in a break, a failover or a full disk at `end-match`, and a long outage of the origin | Each has an exact log |
+
 ## Costs
 
 - Without a committing leader, no match ends or starts. Viewers see an interruption and keep their leases, and the fleet does not idle.
