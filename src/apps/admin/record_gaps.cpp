@@ -66,10 +66,14 @@ std::int64_t find_first_viewer_time_s(const std::vector<ServerReply>& replies) {
 
 }  // namespace
 
+SiteTimes find_removal_times_s(const std::vector<ServerReply>& replies) {
+  return merge_site_times(replies, &RecordCoverage::removed_site_times_s);
+}
+
 std::vector<RecordGap> find_record_gaps(const std::vector<ServerReply>& replies,
                                         RecordPeriod period, std::optional<std::int64_t> now_s) {
   const SiteTimes added_times_s = merge_site_times(replies, &RecordCoverage::added_site_times_s);
-  SiteTimes removed_times_s = merge_site_times(replies, &RecordCoverage::removed_site_times_s);
+  SiteTimes removed_times_s = find_removal_times_s(replies);
   const std::int64_t first_time_s = find_first_viewer_time_s(replies);
   const auto get_start_time_s = [&](std::uint32_t site_id) {
     const auto entry = added_times_s.find(site_id);

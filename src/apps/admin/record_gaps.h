@@ -21,6 +21,9 @@ struct RecordPeriod {
 [[nodiscard]] std::vector<RecordGap> find_record_gaps(const std::vector<ServerReply>& replies,
                                                       RecordPeriod period,
                                                       std::optional<std::int64_t> now_s);
+// By site id: when the first edge learned that the site had left the list.
+[[nodiscard]] std::map<std::uint32_t, std::int64_t> find_removal_times_s(
+    const std::vector<ServerReply>& replies);
 // Of the last day, for the counts that span the edges' restarts.
 [[nodiscard]] std::vector<RecordGap> find_recent_record_gaps(
     const std::vector<ServerReply>& replies);

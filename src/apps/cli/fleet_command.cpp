@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "apps/admin/record_gaps.h"
 #include "apps/cli/csv_output.h"
 #include "apps/cli/operator_options.h"
 #include "apps/fleet/delivery_export.h"
@@ -217,7 +218,11 @@ std::size_t read_deliveries(const FleetOptions& options, Role role, nlohmann::js
         [&](const admin::AdminEndpoint&, const nlohmann::json& document) { answer = document; }));
     return answer;
   });
-  const std::vector<std::string> gaps = files.list_gaps(role == Role::scheduler);
+  std::vector<std::string> gaps = files.list_gaps(role == Role::scheduler);
+  std::ranges::move(files.list_lost_sites(admin::find_removal_times_s(admin::fetch_statuses(
+                                              config.endpoints, admin_request_timeout)),
+                                          options.period),
+                    std::back_inserter(gaps));
   for (const std::string& gap : gaps)
     fmt::print(stderr, "fogrelay: {}: {}\n", get_role_name(role), gap);
   return failure_count + gaps.size();

@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::size_t max_paths_size = 32 << 10;  // Of one query.
 
+// A site adopts the copies of its removed neighbor, and the next site copies them, within this
+// time.
+constexpr std::int64_t adoption_duration_s = 120;
+
 std::string get_file_match(const std::string& name) {
   const std::string key = std::filesystem::path{name}.stem().stem();
   return key.substr(std::min(key.size(), day_text_size + 1));
@@ -147,6 +151,34 @@ std::vector<std::string> DeliveryExport::list_gaps(bool has_receipts) const {
           "twice",
           selected.writer_site_id, make_printable(selected.path), selected.holder_site_id));
     }
+  }
+  return gaps;
+}
+
+std::vector<std::string> DeliveryExport::list_lost_sites(
+    const std::map<std::uint32_t, std::int64_t>& removal_times_s, const std::string& period) const {
+  std::set<std::uint32_t> accounted_ids = excluded_site_ids_;
+  for (const auto& [name, selected] : selection_) accounted_ids.insert(selected.writer_site_id);
+  std::vector<std::string> gaps;
+  for (const auto& [site_id, time_s] : removal_times_s) {
+    if (accounted_ids.contains(site_id) || servers_.contains(site_id) ||
+        format_day(time_s * 1s) < period)
+      continue;
+    std::set<std::uint32_t> site_ids;  // At the removal.
+    for (const auto& [id, server] : servers_) site_ids.insert(id);
+    for (const auto& [id, other_time_s] : removal_times_s) {
+      if (other_time_s >= time_s) site_ids.insert(id);
+    }
+    const auto next = site_ids.upper_bound(site_id);
+    const std::uint32_t holder_id = next != site_ids.end() ? *next : *site_ids.begin();
+    if (servers_.contains(holder_id) ||
+        removal_times_s.at(holder_id) > time_s + adoption_duration_s)
+      continue;
+    gaps.push_back(
+        fmt::format("site {0} was removed together with site {1}, which had its copy; add either "
+                    "site again, or "
+                    "pass --exclude-site {0}",
+                    site_id, holder_id));
   }
   return gaps;
 }

@@ -32,6 +32,11 @@ class DeliveryExport {
   // One sentence for each file whose bytes the sum lacks, in whole or in part. If the files are
   // those of schedulers, it `has_receipts`, and also lists each file whose bytes may count twice.
   [[nodiscard]] std::vector<std::string> list_gaps(bool has_receipts = true) const;
+  // One sentence for each site that was removed in or after `period`, together with the holder of
+  // its copy, and of which no answer has a file. The times are seconds since the Unix epoch.
+  [[nodiscard]] std::vector<std::string> list_lost_sites(
+      const std::map<std::uint32_t, std::int64_t>& removal_times_s,
+      const std::string& period) const;
 
  private:
   struct Candidate {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "apps/fleet/day_files.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::server {
@@ -39,7 +40,11 @@ void StoredViewerState::update_sites(std::int64_t time_s,
       time_s - std::max(coverage.retention_s, min_history_duration_s);
   const auto is_old = [&](const auto& entry) { return entry.second < oldest_time_s; };
   std::erase_if(coverage.added_site_times_s, is_old);
-  std::erase_if(coverage.removed_site_times_s, is_old);
+  // `fleet export` needs these for as long as the delivery files last.
+  std::erase_if(coverage.removed_site_times_s, [&](const auto& entry) {
+    return is_old(entry) && std::chrono::seconds{time_s - entry.second} >
+                                std::chrono::days{fleet::retained_day_count};
+  });
   std::erase_if(coverage.power_loss_times_s,
                 [&](std::int64_t loss_time_s) { return loss_time_s < oldest_time_s; });
 }
