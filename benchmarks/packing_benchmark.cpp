@@ -46,7 +46,7 @@ Measurement relay_stream(ByteView packets, bool pack_chunks) {
   double resume_time = get_cpu_seconds();
   const auto handle_draft = [&](const origin::ChunkDraft& draft) {
     ChunkHeader header;
-    const Bytes chunk = sealer.seal_draft({}, draft, header);
+    const Bytes chunk = sealer.seal_draft({}, draft, {}, header);
     measurement.origin_seconds += get_cpu_seconds() - resume_time;
     const auto key = config.keys->derive_content_key(header.track_id, header.key_id);
     const double open_time = get_cpu_seconds();
