@@ -14,4 +14,8 @@ that gets no answer also takes the service's identity if only the keys differ.
 **Rejected.** Storing the first token at the top level too would survive a rollback after a renewal. But a node that alone returns to
 0.4.0 would then lose its renewed token, which `--retire-fog-tokens` makes fatal.
 
+**Going back to 0.4.0.** That release renews tokens in a rotation, so a restore of all files from before one still locks out a node
+without an enrolment code: 1 of 2 served. 0.4.0 reads the present keys, so the manual now keeps `keys/` and restores only the state. With a
+rotation since the backup, 2 of 2 nodes then served, a revocation from before it held, and `status` had no problem.
+
 **Test.** `IdentityStoreTest.EarlierReleaseReadsTheKeysThatBelongToAnUnrenewedToken`. The script passes, with 2 of 2 nodes.

@@ -38,6 +38,41 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Admitted viewers lack stripes that no edge can supply.
+      - alert: FogrelayViewersStalled
+        expr: >-
+          sum(fogrelay_edge_viewers_stalled)
+          > 0.02 * sum(fogrelay_edge_players_admitted)
+          + clamp_max(0.5 * sum(fogrelay_edge_players_admitted), 5)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: Admitted viewers get no stream.
+      - alert: FogrelayNoReadyEdge
+        expr: absent(fogrelay_ready{role="edge"} == 1) unless on () min(fogrelay_scheduler_fleet_idle) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Every edge is down, drained or without the stream.
+      - alert: FogrelayNoLoginKey
+        expr: fogrelay_login_keys == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: This server has no login key, and denies every viewer.
+      - alert: FogrelayFailoverAtRisk
+        expr: >-
+          fogrelay_origin_peers < on () group_left count(fogrelay_ready{role="origin"} == 1) - 1
+          or fogrelay_origin_edges < on () group_left count(fogrelay_ready{role=~"edge|packager"} == 1)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Ready servers have no contact with this origin.
+      - alert: FogrelayClockWrong
+        expr: abs(fogrelay_clock_seconds - timestamp(fogrelay_clock_seconds)) > 10
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: This server's clock differs from that of Prometheus by over 10 s.
       - alert: FogrelayDelayHigh
         expr: fogrelay_edge_player_delay_p99_seconds > 1.5
         for: 15s

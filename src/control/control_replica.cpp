@@ -51,11 +51,11 @@ SharedControls prepare_successor(const SharedControls& previous,
       controls->has_unsigned_controls == previous->has_unsigned_controls) {
     return previous;
   }
-  controls->change_times = previous->change_times;
-  for (const std::string& name :
-       list_different_controls(previous->state.controls, controls->state.controls)) {
-    controls->change_times[name] = now;
-  }
+  constexpr std::size_t max_digest_count = 256;
+  auto& digests = controls->replaced_digests = previous->replaced_digests;
+  if (controls->role_digest != previous->role_digest)
+    digests.emplace_back(now, previous->role_digest);
+  if (digests.size() > max_digest_count) digests.erase(digests.begin());
   return controls;
 }
 

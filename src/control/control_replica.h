@@ -16,9 +16,10 @@ namespace fogrelay::inline control {
 // A SignedState, with what derives from it, so that the role's thread has little to compute.
 struct PreparedControls : SignedState {
   Controls role_controls;
-  std::uint32_t role_digest = 0;                  // hash_shared_controls(role_controls).
-  std::string snapshot;                           // format_snapshot(entries).
-  std::map<std::string, TimePoint> change_times;  // By the names of list_different_controls.
+  std::uint32_t role_digest = 0;  // hash_shared_controls(role_controls).
+  std::string snapshot;           // format_snapshot(entries).
+  // The latest earlier values of role_digest, each with the time of its replacement.
+  std::vector<std::pair<TimePoint, std::uint32_t>> replaced_digests;
   bool has_unsigned_controls = false;
 };
 using SharedControls = std::shared_ptr<const PreparedControls>;
@@ -81,6 +82,12 @@ class ControlReplica final : public NodeProxy {
   // `deadline` fails with std::runtime_error.
   void execute_request(TimePoint now, SignedControl request, TimePoint deadline,
                        RequestHandler handle_result);
+
+  // Replaces ReplicaConfig::origins.
+  void replace_origins(const std::vector<Address>& origins) {
+    config_.origins = origins;
+    update_peers();
+  }
 
   [[nodiscard]] const PreparedControls& get_controls() const { return *controls_; }
   // The controls include those that an origin had at this time.

@@ -247,14 +247,6 @@ void forget_oldest_undone_ids(ControlState& state) {
   }
 }
 
-std::set<std::string> list_different_controls(const Controls& first, const Controls& second) {
-  std::set<std::string> names;
-  visit_controls([&](std::string_view name, auto member, auto, auto) {
-    if (first.*member != second.*member) names.emplace(name);
-  });
-  return names;
-}
-
 ControlState merge_states(ControlState state, const ControlState& other) {
   const auto is_newer = [&](const std::string& key) {
     const std::uint64_t version = get_version(state.versions, key);

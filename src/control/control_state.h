@@ -45,9 +45,6 @@ bool raise_versions(ControlState& state, const ControlState& other);
 // Enforces max_version_count. `state` must include the cluster's controls, because a merge then
 // removes each older id that it lacks.
 void forget_oldest_undone_ids(ControlState& state);
-// The names of the shared controls that differ, such as "revoked_nodes".
-[[nodiscard]] std::set<std::string> list_different_controls(const Controls& first,
-                                                            const Controls& second);
 [[nodiscard]] ControlState merge_states(ControlState state, const ControlState& other);
 // Resets the controls that do not apply to `role`.
 [[nodiscard]] Controls select_role_controls(Controls controls, Role role);

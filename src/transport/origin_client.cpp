@@ -25,9 +25,23 @@ constexpr Duration announcement_uncertainty = 200ms;
 
 OriginClient::OriginClient(const std::vector<Address>& origins, const ClientIdentity& identity,
                            Network& network, OriginClientListener& listener)
-    : keys_{identity.keys}, needs_content_keys_{!identity.is_origin()}, listener_{listener} {
+    : identity_{identity},
+      keys_{identity.keys},
+      needs_content_keys_{!identity.is_origin()},
+      listener_{listener} {
   for (const Address& address : origins) {
     links_.push_back({.channel = ChannelClient{identity, network, address, ServerKind::origin}});
+  }
+}
+
+void OriginClient::replace_origins(const std::vector<Address>& origins) {
+  for (OriginLink& link : links_) {
+    if (std::ranges::count(origins, link.channel.get_server_address()) > 0) continue;
+    const auto address = std::ranges::find_if_not(
+        origins, [this](const Address& candidate) { return is_origin(candidate); });
+    if (address == origins.end()) return;
+    link.channel.close_channel();
+    link = {.channel = {identity_, link.channel.get_network(), *address, ServerKind::origin}};
   }
 }
 

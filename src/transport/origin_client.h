@@ -84,6 +84,9 @@ class OriginClient {
   OriginClient(const std::vector<Address>& origins, const ClientIdentity& identity,
                Network& network, OriginClientListener& listener);
 
+  // Gives each link whose origin `origins` lacks a new one, as if it had restarted with an empty
+  // disk. The number of origins must not change.
+  void replace_origins(const std::vector<Address>& origins);
   [[nodiscard]] bool is_origin(const Address& source) const;
   // Returns true if the datagram was a stripe packet or a message for this client.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
@@ -134,6 +137,7 @@ class OriginClient {
   [[nodiscard]] std::optional<Stripe> receive_stripe(OriginLink& link, ByteView datagram);
   void handle_stripe(TimePoint now, std::size_t link_index, const Stripe& stripe);
 
+  const ClientIdentity& identity_;
   const TrustedKeys& keys_;
   bool needs_content_keys_;
   ContentKeyCache content_keys_;

@@ -115,6 +115,15 @@ def test_rotation_skips_a_machine_that_the_sync_command_cannot_reach(start_clust
     assert "generation 2: retired" in rotate_cluster_keys(*arguments, "--skip-unreachable").stderr
 
 
+def test_rotation_fails_if_no_origin_or_no_server_answers(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    for roles, cause in [(["origin"], "no origin has"), (["edge", "scheduler"], "no server")]:
+        for role in roles:
+            cluster.kill_member(cluster.get_members(role)[0])
+        result = rotate_cluster_keys(cluster, Operator(cluster), "--skip-unreachable", check=False)
+        assert result.returncode == 1 and cause in result.stderr
+
+
 def test_rotation_fails_if_the_servers_have_another_operators_keys(start_cluster, tmp_path):
     cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
     operator = Operator(cluster)

@@ -5,12 +5,13 @@ import os
 import shutil
 import signal
 import sys
+import tomllib
 
 from audit_origins import audit_origin
 from check_record import MAX_PREAMBLE_SIZE, PACKET_SIZE, check_record, count_mid_epoch_gaps
 from cluster import wait_for_playback
 from host_stalls import count_excused_chunks
-from operator_commands import find_free_port
+from operator_commands import Operator, find_free_port
 from processes import FOGRELAY, REPOSITORY, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
 
@@ -175,3 +176,36 @@ def test_sole_survivor_answers_only_a_fetch_that_accepts_an_incomplete_log(
     run_fogrelay(*arguments, "--allow-incomplete")
     fetched = output_path.read_bytes()
     assert len(fetched) > 20 * 10_000 and fetched[-100 * PACKET_SIZE :] in stream_path.read_bytes()
+
+
+def test_servers_follow_a_moved_origin_without_a_restart(start_cluster):
+    cluster = start_cluster("--origin-count", 3, "--site-count", 1, "--fog-count", 0)
+    origins = cluster.get_members("origin")
+    player = cluster.start_player()
+    leader = wait_for_leader(origins)
+    moved, standby = (origin for origin in origins if origin is not leader)
+    cluster.kill_member(moved)
+    shutil.rmtree(cluster.directory / "data" / moved.name)
+    wait_until(lambda: leader.get_metrics()["origin_peers"] == 1, "the loss of the origin")
+    addresses = tomllib.loads((cluster.directory / "origin-0.toml").read_text())["origins"]
+    old_text, new_text = f'"{addresses[origins.index(moved)]}"', f'"127.0.0.1:{find_free_port()}"'
+
+    def update_config(member):
+        path = cluster.directory / f"{member.name}.toml"
+        path.with_suffix(".new").write_text(path.read_text().replace(old_text, new_text))
+        path.with_suffix(".new").rename(path)
+
+    def has_failover_problem():
+        problems = Operator(cluster).get_status()["problems"]
+        return any(problem["title"].startswith("Failover is at risk") for problem in problems)
+
+    for origin in origins:
+        update_config(origin)
+    cluster.restart_member(moved)
+    wait_until(lambda: leader.get_metrics()["origin_peers"] == 2, "the moved origin's answer")
+    wait_until(has_failover_problem, "a problem while the edge has the earlier list")
+    update_config(cluster.get_members("edge")[0])
+    wait_until(lambda: moved.get_metrics()["origin_edges"] == 1, "the edge at the moved origin")
+    wait_until(lambda: not has_failover_problem(), "the end of the problem")
+    cluster.kill_member(standby)
+    wait_for_playback([player], 3)

@@ -4,6 +4,7 @@ import re
 import signal
 
 import pytest
+from cdn import start_packager
 from operator_commands import Operator, find_free_address
 from processes import run_fogrelay, wait_until
 
@@ -69,3 +70,19 @@ def test_dead_scheduler_fails_the_preflight(operator):
     assert operator.run_command("status", "--fail-on-critical").returncode == 0
     operator.cluster.kill_member(operator.cluster.get_members("scheduler")[1], signal.SIGKILL)
     assert any("Unreachable: scheduler 1" in text for text in list_failures(operator))
+
+
+def test_preflight_passes_with_a_packager(operator):
+    address = find_free_address()
+    start_packager(operator.cluster, arguments=["--admin-listen", address])
+    path = operator.config_path
+    path.write_text(f'packager_admins = ["{address}"]\n{path.read_text()}')
+    wait_until(lambda: list_failures(operator) == [], "a passing preflight")
+
+
+def test_rollout_needs_a_cdn(operator):
+    operator.send_control("set-rollout", 0)
+    assert "get no video" in list_failures(operator)[0]
+    assert operator.run_command("status", "--fail-on-critical", check=False).returncode == 1
+    operator.send_control("set-overflow-url", "https://cdn.example/index.m3u8")
+    wait_until(lambda: list_failures(operator, "--viewers", 10**6) == [], "a passing preflight")

@@ -191,3 +191,19 @@ def test_tokens_from_a_file_and_refused_tokens(start_cluster, tmp_path):
         assert rehearsal.process.wait(30) == 1
         assert expected_error in rehearsal.process.log_path.read_text()
         assert not rehearsal.path.exists()
+
+
+def test_players_yield_to_a_real_viewer_whose_first_edge_is_drained(start_cluster):
+    cluster = start_cluster("--site-count", 2, "--fog-count", 0, "--edge-mbps", 60)
+    edges, token = cluster.get_members("edge"), cluster.issue_token("viewer", "--subject", "real")
+    for edge in edges:
+        Operator(cluster).wait_until_ready(edge)
+    player = cluster.start_player(token=token)
+    wait_until(lambda: player.read_events("play"), "the real viewer's first session")
+    first_site_id = max((0, 1), key=lambda id: edges[id].get_metrics()["edge_admissions_total"])
+    player.stop()
+    Operator(cluster).run_command("drain", "--site", first_site_id)
+    rehearsal = Rehearsal(cluster, 30, 60, "--join-duration-s", 1)
+    wait_for_log(rehearsal.process, "5 of 60 s")
+    player = cluster.start_player(token=token)
+    wait_until(lambda: player.read_events("play"), "the real viewer's playback", 20)

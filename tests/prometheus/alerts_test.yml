@@ -80,6 +80,71 @@ tests:
           - exp_labels: { severity: warning, job: fogrelay }
             exp_annotations:
               summary: This scheduler cannot copy the previous site's credit, which is then on one disk only.
+  - name: The edges lose the origin
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_viewers_stalled{stream="main"}', values: 1x24 4x23 }
+      - { series: 'fogrelay_edge_players_admitted', values: 4x48 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayViewersStalled, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayViewersStalled
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Admitted viewers get no stream.
+  - name: The edges die
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_ready{role="edge",site="0"}', values: 1x10 0x37 }
+      - { series: 'fogrelay_ready{role="edge",site="1"}', values: 1x24 stale }
+      - { series: 'fogrelay_ready{role="origin"}', values: 1x48 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayNoReadyEdge, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayNoReadyEdge
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Every edge is down, drained or without the stream.
+  - name: The last login key is withdrawn
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_login_keys{site="0"}', values: 1x24 0x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayNoLoginKey, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayNoLoginKey
+        exp_alerts:
+          - exp_labels: { severity: critical, site: "0" }
+            exp_annotations:
+              summary: This server has no login key, and denies every viewer.
+  - name: An edge does not know an origin
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_ready{role="edge",site="0"}', values: 1x48 }
+      - { series: 'fogrelay_ready{role="edge",site="1"}', values: 1x48 }
+      - { series: 'fogrelay_origin_edges{instance="a"}', values: 2x24 1x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayFailoverAtRisk, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayFailoverAtRisk
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: Ready servers have no contact with this origin.
+  - name: A clock steps
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_clock_seconds{instance="a"}', values: 1+5x24 200+5x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayClockWrong, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayClockWrong
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: This server's clock differs from that of Prometheus by over 10 s.
   - name: The end of the last match is no fault
     interval: 5s
     input_series:
@@ -91,6 +156,7 @@ tests:
       - { eval_time: 2m50s, alertname: FogrelayFogNodesLost, exp_alerts: [] }
       - { eval_time: 2m50s, alertname: FogrelayInputStopped, exp_alerts: [] }
       - { eval_time: 2m50s, alertname: FogrelayNoActiveOrigin, exp_alerts: [] }
+      - { eval_time: 2m50s, alertname: FogrelayNoReadyEdge, exp_alerts: [] }
   - interval: 5s
     input_series:
       - { series: 'fogrelay_edge_player_played_chunks_total{job="fogrelay"}', values: 0+100000x48 }

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/admin/match_summary.h"
-#include "control/control_state.h"
+#include "apps/admin/server_faults.h"
 
 namespace fogrelay::admin {
 namespace {
@@ -37,47 +37,8 @@ std::string format_ids(std::string_view noun, const IdSet& ids) {
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
-// The controls that all servers of a role have in common.
-Controls get_comparable_controls(const ServerStatus& status) {
-  Controls controls = status.controls;
-  const RevocationSummary revocations = status.summarize_revocations();
-  controls.revoked_node_ids = {revocations.node_digest};
-  controls.revoked_viewer_ids = {revocations.viewer_digest};
-  return controls;
-}
-
-// True if the control `name` may still be on its way from this server to the others.
-bool is_spreading(const ServerReply& reply, const std::string& name) {
-  return reply.status && reply.status->recent_controls.contains(name);
-}
-
-// The servers of `role` that differ from the most common controls, other than in one that spreads.
-IdSet find_servers_with_other_controls(const std::vector<ServerReply>& replies, Role role) {
-  std::map<std::uint32_t, std::vector<const ServerReply*>> groups;
-  for (const ServerReply& reply : replies) {
-    if (!reply.status || reply.status->name.role != role) continue;
-    groups[hash_shared_controls(get_comparable_controls(*reply.status))].push_back(&reply);
-  }
-  const auto is_isolated = [](const ServerReply* reply) {
-    return find_metric(*reply, "controls_isolated") > 0;
-  };
-  const auto largest = std::ranges::max_element(groups, {}, [&](const auto& group) {
-    return std::pair{group.second.size(), std::ranges::none_of(group.second, is_isolated)};
-  });
-  IdSet ids;
-  for (const auto& [digest, group] : groups) {
-    const std::set<std::string> names =
-        list_different_controls(get_comparable_controls(*group.front()->status),
-                                get_comparable_controls(*largest->second.front()->status));
-    const bool is_lasting = std::ranges::any_of(names, [&](const std::string& name) {
-      return std::ranges::none_of(replies,
-                                  [&](const auto& reply) { return is_spreading(reply, name); });
-    });
-    for (const ServerReply* reply : group) {
-      if (is_lasting || (!names.empty() && is_isolated(reply))) ids.insert(reply->status->name.id);
-    }
-  }
-  return ids;
+bool is_past_start(const ServerReply& reply) {
+  return reply.status->uptime_seconds > to_seconds(control_propagation_time);
 }
 
 class ProblemFinder {
@@ -94,9 +55,10 @@ class ProblemFinder {
     check_stream();
     check_matches();
     check_viewers(skipping_site_ids, skip_severity);
+    check_availability();
     check_servers();
     check_operator_file();
-    check_server_state();
+    for (const ServerFault& fault : list_server_faults(replies_)) add_server_problem(fault);
     check_origins();
     check_tracks();
     check_supply();
@@ -294,79 +256,84 @@ class ProblemFinder {
                          "The totals omit those servers. Get the present operator.toml."});
   }
 
-  // Adds one problem for all servers that satisfy `predicate`.
-  void add_server_problem(std::string_view title, std::string detail, const auto& predicate) {
+  // Adds one problem for all servers that have `fault`.
+  void add_server_problem(const ServerFault& fault) {
     std::vector<std::string> names;
     IdSet site_ids;
     for (const Role role : {Role::origin, Role::edge, Role::scheduler, Role::packager}) {
-      const IdSet ids = select_ids(role, predicate);
+      const IdSet ids = select_ids(role, fault.is_affected);
       if (!ids.empty()) names.push_back(format_ids(get_role_name(role), ids));
       if (role == Role::edge || role == Role::scheduler) site_ids.insert(ids.begin(), ids.end());
     }
     if (names.empty()) return;
-    problems_.push_back({warning,
-                         "servers",
-                         fmt::format("{} at {}", title, fmt::join(names, "; ")),
-                         std::move(detail),
+    problems_.push_back({fault.severity,
+                         fault.topic,
+                         fmt::format("{} at {}", fault.title, fmt::join(names, "; ")),
+                         std::string{fault.detail},
                          std::move(site_ids),
                          {},
-                         std::string{title}});
-  }
-
-  void check_server_state() {
-    add_server_problem(
-        "State is not stored", "The disk is full or fails. Repair it before a restart.",
-        [](const ServerReply& reply) {
-          return reply.status && std::ranges::any_of(reply.status->metrics, [](const auto& entry) {
-                   return entry.first.ends_with("_write_failed") && entry.second.value > 0;
-                 });
-        });
-    add_server_problem("No other server answers", "Check UDP between the servers, and their keys.",
-                       [](const ServerReply& reply) {
-                         return find_metric(reply, "controls_isolated") > 0 &&
-                                find_metric(reply, "controls_catching_up") > 0;
-                       });
-    add_server_problem(
-        "Key files are invalid", "The previous keys stay in use until a restart.",
-        [](const ServerReply& reply) { return find_metric(reply, "key_files_invalid") > 0; });
-    std::map<Figure, std::size_t> digest_counts;
-    for (const ServerReply& reply : replies_) {
-      if (const Figure digest = find_metric(reply, "key_ring_digest")) ++digest_counts[digest];
-    }
-    const auto most_common =
-        std::ranges::max_element(digest_counts, {}, [](const auto& entry) { return entry.second; });
-    add_server_problem("Keys differ", "Unless a rotation is running, run copy-keys.",
-                       [&](const ServerReply& reply) {
-                         const Figure digest = find_metric(reply, "key_ring_digest");
-                         return digest && digest != most_common->first;
-                       });
+                         std::string{fault.title}});
   }
 
   void check_origins() {
-    const auto check_flag = [&](std::string_view metric_name, double failure_value,
-                                std::string_view title, std::string detail) {
-      const IdSet ids = select_ids(Role::origin, [&](const ServerReply& reply) {
-        return find_metric(reply, metric_name) == failure_value;
-      });
-      if (ids.empty()) return;
-      problems_.push_back({warning,
-                           "servers",
-                           fmt::format("{} at {}", title, format_ids("origin", ids)),
-                           std::move(detail),
-                           {},
-                           {},
-                           std::string{title}});
+    const auto has_value = [](std::string_view metric_name, double value) {
+      return [=](const ServerReply& reply) { return find_metric(reply, metric_name) == value; };
     };
-    check_flag("origin_storage_healthy", 0, "Storage fails", "Log writes fail or stall.");
-    check_flag("origin_etcd_failing", 1, "No access to etcd", "Failover needs etcd.");
-    add_server_problem("Failing etcd members are seen", "Failover may not survive another failure.",
-                       [](const ServerReply& reply) {
-                         return find_metric(reply, "origin_etcd_members_failing") > 0 &&
-                                find_metric(reply, "origin_etcd_failing") != 1;
-                       });
+    const auto lacks_storage = has_value("origin_storage_healthy", 0);
+    // An origin whose storage fails cannot acknowledge, and three origins need two that can.
+    const bool has_quorum = 2 * select_ids(Role::origin, lacks_storage).size() <
+                            select_ids(
+                                Role::origin, [](const auto&) { return true; })
+                                .size();
+    add_server_problem({"Storage fails", "Log writes fail or stall.", lacks_storage,
+                        has_quorum ? warning : critical});
+    add_server_problem(
+        {"No access to etcd", "Failover needs etcd.", has_value("origin_etcd_failing", 1)});
+    add_server_problem({"Failing etcd members are seen",
+                        "Failover may not survive another failure. If an origin was replaced, "
+                        "restart the others, one at a time.",
+                        [](const ServerReply& reply) {
+                          return find_metric(reply, "origin_etcd_members_failing") > 0 &&
+                                 find_metric(reply, "origin_etcd_failing") != 1;
+                        }});
     if (summary_.stream_state == StreamState::live) {
-      check_flag("origin_input_has_video", 0, "No video input", "A standby needs it to take over.");
+      add_server_problem({"No video input", "A standby needs it to take over.",
+                          has_value("origin_input_has_video", 0)});
     }
+  }
+
+  // Causes for which viewers get no video, although the stream is live.
+  void check_availability() {
+    if (summary_.stream_state != StreamState::live || matches_.have_all_ended()) return;
+    const auto are_all = [&](Role role, const auto& predicate) {
+      const IdSet ids = select_ids(role, [](const auto&) { return true; });
+      return !ids.empty() && select_ids(role, predicate) == ids;
+    };
+    const auto is_closed = [](const ServerReply& reply) {
+      return !reply.status || reply.status->controls.is_draining ||
+             (find_metric(reply, "controls_catching_up") > 0 && is_past_start(reply));
+    };
+    if (summary_.playing_count && are_all(Role::edge, is_closed)) {
+      problems_.push_back({critical, "servers", "No edge admits viewers",
+                           "Each is drained, lacks the controls, or does not answer."});
+    }
+    if (are_all(Role::packager, [](const ServerReply& reply) {
+          return !reply.status ||
+                 (find_metric(reply, "packager_stalled") > 0 && is_past_start(reply));
+        })) {
+      problems_.push_back({critical, "servers", "No packager serves the CDN",
+                           "Viewers that wait have no picture."});
+    }
+    // The players of a CMAF stream know the CDN from their own configuration.
+    if (std::ranges::all_of(summary_.tracks, &TrackSummary::is_cmaf)) return;
+    const auto excludes_accounts = [](const ServerReply& reply) {
+      return reply.status && reply.status->controls.rollout_fraction.value_or(1) < 1 &&
+             find_metric(reply, "edge_cdn_known") == 0;
+    };
+    add_server_problem(
+        {"Accounts outside the rollout get no video",
+         "They have no CDN. Run `fogrelay control reset-rollout` or `set-overflow-url`.",
+         excludes_accounts, critical, "access"});
   }
 
   void check_tracks() {
@@ -388,7 +355,7 @@ class ProblemFinder {
                              "Its stream has stopped, or has not begun."});
       }
       if (!track.input_error.empty()) {
-        problems_.push_back({warning, "stream",
+        problems_.push_back({critical, "stream",
                              fmt::format("The source of track {} fails", track.name),
                              track.input_error});
       }
@@ -404,7 +371,7 @@ class ProblemFinder {
       }
     }
     if (summary_.is_above_declared_rate) {
-      problems_.push_back({warning, "stream", "Input above the declared rate", rate_detail});
+      problems_.push_back({critical, "stream", "Input above the declared rate", rate_detail});
     }
   }
 
@@ -458,19 +425,36 @@ class ProblemFinder {
       return find_metric(reply, "edge_clients_denied") >
              scale_figure(find_metric(reply, "edge_players_admitted"), max_denied_fraction);
     };
-    add_site_problem({warning, "access", "Clients are refused",
-                      "The metrics edge_denied_*_total count each cause.",
-                      select_ids(Role::edge, has_many_denials), summary_.denied_count});
+    // Expired tokens and revoked accounts also occur while the servers are configured correctly.
+    const auto has_denied_login = [](const ServerReply& reply) {
+      constexpr std::array causes{"wrong_key", "wrong_audience", "wrong_issuer", "not_yet_valid",
+                                  "not_entitled"};
+      return std::ranges::any_of(causes, [&](std::string_view cause) {
+        return find_metric(reply, fmt::format("edge_denied_{}_total", cause)) > 0;
+      });
+    };
+    const auto has_viewers = [](const ServerReply& reply) {
+      return find_metric(reply, "edge_players_admitted") > 0 ||
+             find_metric(reply, "edge_players_waiting") > 0;
+    };
+    const bool are_all_refused = std::ranges::any_of(replies_, has_denied_login) &&
+                                 std::ranges::none_of(replies_, has_viewers) &&
+                                 !(summary_.cdn_count > 0) && !matches_.have_all_ended();
+    add_site_problem(
+        {are_all_refused ? critical : warning, "access", "Clients are refused",
+         fmt::format("{}The metrics edge_denied_*_total count each cause.",
+                     are_all_refused ? "No viewer has a token that the edges accept. " : ""),
+         select_ids(Role::edge, has_many_denials), summary_.denied_count});
   }
 
   void check_controls() {
-    add_server_problem("No origin has signed the controls",
-                       "A new server can miss them. Start an origin or, if one is running, repeat "
-                       "the controls.",
-                       [](const ServerReply& reply) {
-                         return find_metric(reply, "controls_unsigned_seconds") >
-                                to_seconds(control_propagation_time);
-                       });
+    add_server_problem({"No origin has signed the controls",
+                        "A new server can miss them. Start an origin or, if one is running, repeat "
+                        "the controls.",
+                        [](const ServerReply& reply) {
+                          return find_metric(reply, "controls_unsigned_seconds") >
+                                 to_seconds(control_propagation_time);
+                        }});
     for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
       const IdSet ids = find_servers_with_other_controls(replies_, role);
       if (ids.empty()) continue;

@@ -23,6 +23,16 @@ bool has_control(const std::vector<ServerReply>& replies, const auto& predicate)
   });
 }
 
+// The highest at any edge.
+double find_rollout_fraction(const std::vector<ServerReply>& replies) {
+  Figure fraction;
+  for (const ServerReply& reply : replies) {
+    if (reply.status && reply.status->name.role == Role::edge)
+      fraction = std::max<Figure>(fraction, reply.status->controls.rollout_fraction.value_or(1));
+  }
+  return fraction.value_or(1);
+}
+
 void check_controls(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
                     std::vector<KickoffCheck>& checks) {
   if (has_control(replies, std::mem_fn(&Controls::are_joins_frozen)))
@@ -37,6 +47,12 @@ void check_controls(const std::vector<ServerReply>& replies, const ClusterSummar
       }))
     checks.push_back(
         {note, "A match has ended. Viewers join after `fogrelay control start-match`."});
+  if (find_rollout_fraction(replies) < 1 &&
+      std::ranges::any_of(summary.tracks, &TrackSummary::is_cmaf)) {
+    checks.push_back({note,
+                      "Accounts outside the rollout need the CDN's URL in their players, which "
+                      "the servers cannot check."});
+  }
   for (const std::string& text : summary.control_notes)
     checks.push_back({note, "Control in force: " + text + "."});
 }
@@ -50,8 +66,13 @@ void check_origins(const std::vector<ServerReply>& replies, const ClusterSummary
   checks.push_back({summary.stream_state == StreamState::live ? passed : failed,
                     fmt::format("Stream: {}.", describe_stream_state(summary.stream_state))});
   for (const TrackSummary& track : summary.tracks) {
-    checks.push_back({track.exceeds_contract || track.input_kbps == 0 ? failed : passed,
-                      "Track " + describe_track(track) + "."});
+    const bool is_excessive = track.exceeds_contract || track.exceeds_contract_so_far;
+    checks.push_back(
+        {is_excessive || track.input_kbps == 0 ? failed : passed,
+         fmt::format("Track {}.{}", describe_track(track),
+                     track.exceeds_contract_so_far
+                         ? " Its mean so far exceeds the declared rate; it is final after 30 s."
+                         : "")});
   }
   for (const ServerReply& reply : replies) {
     if (!reply.status || reply.status->name.role != Role::origin || reply.status->is_active)
@@ -88,6 +109,7 @@ Supply describe_live_supply(const std::vector<ServerReply>& replies,
   for (const ServerReply& reply : replies) {
     if (!reply.status || reply.status->name.role != Role::edge) continue;
     ++supply.site_count;
+    supply.settings = reply.status->settings;
     supply.settings.fog_loss_reserve =
         reply.status->controls.fog_loss_reserve.value_or(supply.settings.fog_loss_reserve);
     supply.settings.expected_viewers =
@@ -109,8 +131,13 @@ KickoffCheck check_capacity(const std::vector<ServerReply>& replies, const Clust
                           [](const auto& track) { return track.planning_kbps <= 0; }))
     return {failed, "The capacity is unknown without an active origin and an edge."};
   Supply supply = describe_live_supply(replies, summary);
+  const double rollout_fraction = find_rollout_fraction(replies);
+  if (rollout_fraction == 0) return {note, "No account is in the rollout, so none needs capacity."};
+  // The forecast is what the edges plan for, whatever the rollout.
   const std::uint32_t viewer_count =
-      audience.viewer_count.value_or(supply.settings.expected_viewers);
+      audience.viewer_count
+          ? static_cast<std::uint32_t>(std::ceil(*audience.viewer_count * rollout_fraction))
+          : supply.settings.expected_viewers;
   supply.viewer_count = std::max(1U, viewer_count);
   supply.viewer_classes = {{1 - audience.edge_only_fraction},
                            {audience.edge_only_fraction, ViewerPath::edge_only}};
@@ -123,8 +150,9 @@ KickoffCheck check_capacity(const std::vector<ServerReply>& replies, const Clust
   }
   const std::vector<std::uint64_t> mix = predict_rendition_mix(supply);
   const std::uint64_t carried_count = std::reduce(mix.begin(), mix.end());
-  std::string text = fmt::format("{} carry {} of {} expected viewers, {} at the highest rendition.",
-                                 supply_text, carried_count, viewer_count, mix.front());
+  std::string text = fmt::format(
+      "{} carry {} of {} expected viewers{}, {} at the highest rendition.", supply_text,
+      carried_count, viewer_count, rollout_fraction < 1 ? " in the rollout" : "", mix.front());
   if (carried_count >= viewer_count) return {passed, std::move(text)};
   const std::optional<std::uint32_t> forecast = find_sufficient_forecast(supply);
   return {

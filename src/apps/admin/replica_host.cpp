@@ -26,8 +26,9 @@ void ReplicaHost::extend_status(TimePoint now, ServerStatus& status) const {
   const PreparedControls& controls = replica_.get_controls();
   status.is_ready &= !replica_.is_gate_closed();
   status.metrics["ready"].value = status.is_ready ? 1 : 0;
-  for (const auto& [name, time] : controls.change_times) {
-    if (now - time < control_propagation_time) status.recent_controls.insert(name);
+  status.recent_control_digests.insert(controls.role_digest);
+  for (const auto& [time, digest] : controls.replaced_digests) {
+    if (now - time < control_propagation_time) status.recent_control_digests.insert(digest);
   }
   status.site_list_version = replica_.get_site_list_version();
   status.site_ids = replica_.get_site_ids();

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "apps/config/cluster_config.h"
 #include "base/printable_text.h"
 #include "wire/credentials.h"
 
@@ -121,7 +122,9 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
   if (!status.box_counts.empty()) json["boxes"] = status.box_counts;
   if (status.fallback_box_count > 0) json["fallback_boxes"] = status.fallback_box_count;
   if (status.revocation_summary) json["revocation_summary"] = *status.revocation_summary;
-  json["recent_controls"] = status.recent_controls;
+  json["recent_control_digests"] = status.recent_control_digests;
+  for (const SettingDescription& setting : config::list_changed_settings(status.settings))
+    json["settings"][setting.key] = setting.value;
   if (!status.site_ids.empty()) {
     json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
   }
@@ -163,7 +166,14 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
   if (json.contains("revocation_summary")) {
     status.revocation_summary = json["revocation_summary"].get<RevocationSummary>();
   }
-  status.recent_controls = json.value("recent_controls", std::set<std::string>{});
+  status.recent_control_digests = json.value("recent_control_digests", std::set<std::uint32_t>{});
+  if (const auto values = json.find("settings"); values != json.end()) {
+    // A later release can report further keys.
+    for (const SettingDescription& setting : get_setting_descriptions({})) {
+      if (values->contains(setting.key))
+        apply_setting(status.settings, setting.key, values->at(setting.key).get<std::string>());
+    }
+  }
   if (json.contains("records")) status.record_coverage = json["records"].get<RecordCoverage>();
   for (const auto& [name, serial] :
        json.value("committed_match_serials", std::map<std::string, std::uint32_t>{})) {

@@ -7,6 +7,7 @@
 
 #include "apps/admin/record_coverage.h"
 #include "base/node.h"
+#include "base/settings.h"
 #include "base/stream/encoder_status.h"
 #include "control/controls.h"
 
@@ -88,8 +89,9 @@ struct ServerStatus {
   std::map<std::string, std::uint64_t> box_counts;  // By state.
   std::uint64_t fallback_box_count = 0;  // Of those, the boxes with another first scheduler.
   std::optional<RevocationSummary> revocation_summary;  // Set if `controls` lacks revoked ids.
-  // The controls that have changed within control_propagation_time, such as "revoked_nodes".
-  std::set<std::string> recent_controls;
+  // The values that the metric controls_digest has had within control_propagation_time.
+  std::set<std::uint32_t> recent_control_digests;
+  Settings settings;  // Of an edge, without the overflow URL, which may hold a secret.
   std::uint32_t site_list_version = 0;
   std::set<std::uint32_t> site_ids;  // Of that list.
   std::vector<ViewerGroupStatus> viewer_groups;

@@ -24,6 +24,8 @@ std::vector<TrackSummary> summarize_tracks(const ServerStatus& origin_status) {
                          .required_kbps = get_kilobits("required_bytes_per_second"),
                          .required_buffer_kbit = get_kilobits("required_buffer_bytes"),
                          .exceeds_contract = get_metric("input_rate_alarm") > 0,
+                         .exceeds_contract_so_far = get_metric("input_early_rate_alarm") > 0,
+                         .is_cmaf = get_metric("input_is_cmaf") > 0,
                          .is_stopped = get_metric("rendition_stopped") > 0,
                          .is_misaligned = get_metric("rendition_misaligned") > 0,
                          .browser_limits = track.browser_limits,

@@ -15,6 +15,8 @@ struct TrackSummary {
   double required_kbps = 0;         // With the declared buffer.
   double required_buffer_kbit = 0;  // At the declared rate.
   bool exceeds_contract = false;
+  bool exceeds_contract_so_far = false;  // In the first 30 s of its input.
+  bool is_cmaf = false;
   bool is_stopped = false;
   bool is_misaligned = false;
   std::vector<std::string> browser_limits;

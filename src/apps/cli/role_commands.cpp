@@ -35,7 +35,7 @@ void add_origin_command(CLI::App& app, int& /*exit_code*/) {
     if (!source->empty()) table.override_string("input", server::make_source_absolute(*source));
     server::OriginFile file = server::read_origin_config(table, flags->get_setting_assignments());
     if (*check) return server::validate_inputs(file.inputs);
-    server::run_origin(std::move(file));
+    server::run_origin(std::move(file), flags->get_config_path());
   });
 }
 
@@ -48,7 +48,7 @@ void add_edge_command(CLI::App& app, int& /*exit_code*/) {
     set_aead(webrtc::select_fastest_aead());
     const server::EdgeFile file =
         server::read_edge_config(flags->read_config(), flags->get_setting_assignments());
-    if (!*check) server::run_edge(file);
+    if (!*check) server::run_edge(file, flags->get_config_path());
   });
 }
 
@@ -74,7 +74,7 @@ void add_packager_command(CLI::App& app, int& /*exit_code*/) {
   command->callback([flags, check = config::add_check_flag(*command)] {
     const server::PackagerFile file =
         server::read_packager_config(flags->read_config(), flags->get_setting_assignments());
-    if (!*check) server::run_packager(file);
+    if (!*check) server::run_packager(file, flags->get_config_path());
   });
 }
 

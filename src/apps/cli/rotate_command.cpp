@@ -54,7 +54,8 @@ class Rotation {
                  "enrolment_secret was replaced, so this rotation retires the earlier fog tokens; "
                  "--keep-fog-tokens postpones that\n");
     }
-    const std::vector<admin::ServerReply> outdated = find_outdated_servers();
+    const std::vector<admin::ServerReply> outdated =
+        find_outdated_servers(admin::fetch_statuses(config_.endpoints, admin_request_timeout));
     const bool is_interrupted = ring_.get_phase().first_accepted < ring_.get_newest_generation();
     if (is_interrupted || has_outdated_reply_) {
       fmt::print(stderr, "completing the earlier rotation to generation {}\n",
@@ -98,15 +99,21 @@ class Rotation {
     const TimePoint deadline = posix::get_monotonic_time() + admin::control_propagation_time;
     for (;; std::this_thread::sleep_for(500ms)) {
       std::vector<admin::ServerReply> failures;
+      bool has_origin = false;
       for (const admin::ServerReply& reply :
            admin::fetch_statuses(config_.endpoints, admin_request_timeout)) {
+        has_origin |= reply.status && reply.endpoint.name.role == Role::origin;
         if (!reply.status || reply.status->get_metric("controls_unsigned") == 0) continue;
         failures.push_back({.endpoint = reply.endpoint,
                             .error = "no origin has signed its controls with the new key"});
       }
-      if (failures.empty()) return;
+      if (failures.empty() && has_origin) return;
       if (posix::get_monotonic_time() < deadline) continue;
-      print_failures(failures);
+      if (print_failures(failures) == 0) {
+        throw std::runtime_error(
+            "the previous keys are still accepted, because no origin has confirmed the new ones. "
+            "Start an origin, and repeat this command");
+      }
       throw std::runtime_error(
           "the previous keys are still accepted, because their retirement would lose controls. "
           "Start an origin or, if one is running, repeat the controls that `fogrelay audit` "
@@ -155,16 +162,23 @@ class Rotation {
     std::vector<admin::ServerReply> outdated;
     do {
       std::this_thread::sleep_for(500ms);
-      outdated = find_outdated_servers();
+      const auto replies = admin::fetch_statuses(config_.endpoints, admin_request_timeout);
+      if (options_.skips_unreachable && std::ranges::none_of(replies, [](const auto& reply) {
+            return reply.status.has_value();
+          })) {
+        throw std::runtime_error(
+            "no server answers, so none has confirmed this step. The cluster keeps working; repeat "
+            "the command to continue");
+      }
+      outdated = find_outdated_servers(replies);
     } while (!outdated.empty() && posix::get_monotonic_time() < deadline);
     fail_unless_empty(outdated);
   }
 
   // Each reply of the result has an error.
-  std::vector<admin::ServerReply> find_outdated_servers() {
+  std::vector<admin::ServerReply> find_outdated_servers(std::vector<admin::ServerReply> replies) {
     std::vector<admin::ServerReply> outdated;
-    for (admin::ServerReply& reply :
-         admin::fetch_statuses(config_.endpoints, admin_request_timeout)) {
+    for (admin::ServerReply& reply : replies) {
       if (!reply.status) {
         if (!options_.skips_unreachable) outdated.push_back(std::move(reply));
         continue;

@@ -142,13 +142,19 @@ std::string format_cluster_info(const ClusterInfo& cluster) {
     }
   }
   text += "\n[settings]\n";
-  const std::vector<SettingDescription> defaults = get_setting_descriptions({});
-  const std::vector<SettingDescription> settings = get_setting_descriptions(cluster.settings);
-  for (std::size_t index = 0; index < settings.size(); ++index) {
-    if (settings[index].value == defaults[index].value) continue;
-    text += fmt::format("{} = {}\n", settings[index].key, quote_string(settings[index].value));
-  }
+  for (const SettingDescription& setting : list_changed_settings(cluster.settings))
+    text += fmt::format("{} = {}\n", setting.key, quote_string(setting.value));
   return text;
+}
+
+std::vector<SettingDescription> list_changed_settings(const Settings& settings) {
+  static const std::vector<SettingDescription> defaults = get_setting_descriptions({});
+  std::vector<SettingDescription> changed_settings;
+  std::size_t index = 0;
+  for (SettingDescription& setting : get_setting_descriptions(settings)) {
+    if (setting.value != defaults[index++].value) changed_settings.push_back(std::move(setting));
+  }
+  return changed_settings;
 }
 
 Site read_site(const config_file::ConfigTable& table, const ClusterInfo& cluster) {

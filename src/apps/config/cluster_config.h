@@ -30,6 +30,8 @@ void override_settings(const config_file::ConfigTable& table,
                        const std::vector<std::string>& setting_assignments, Settings& settings);
 // The inverse of read_cluster_info. Top-level keys of a file must precede this text.
 [[nodiscard]] std::string format_cluster_info(const ClusterInfo& cluster);
+// Those that differ from their defaults.
+[[nodiscard]] std::vector<SettingDescription> list_changed_settings(const Settings& settings);
 [[nodiscard]] std::string format_public_keys(const ClusterInfo& cluster);
 
 // Returns the site that `site_id` names.

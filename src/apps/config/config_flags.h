@@ -47,6 +47,7 @@ class ConfigFlags {
     })->type_name("NUMBER");
   }
 
+  [[nodiscard]] std::filesystem::path get_config_path() const { return config_path_; }
   [[nodiscard]] config_file::ConfigTable read_config() const {
     config_file::ConfigTable table = config_file::ConfigTable::read_file(config_path_);
     for (const auto& apply_override : overrides_) apply_override(table);

@@ -62,6 +62,9 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
 
   void confirm_controls(TimePoint confirmation_time) override { control_time_ = confirmation_time; }
 
+  void replace_origins(const std::vector<Address>& origins) override {
+    follower_.replace_origins(origins);
+  }
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
     server_.set_revoked_viewers(std::move(viewer_ids));
   }

@@ -20,6 +20,8 @@ class Packager : public Node {
   // The controls are at least as new as an origin's at `confirmation_time`. The
   // packager serves nothing unless that time is recent.
   virtual void confirm_controls(TimePoint confirmation_time) = 0;
+  // As OriginClient::replace_origins.
+  virtual void replace_origins(const std::vector<Address>& origins) = 0;
   // Refuses the signed URLs of these viewers.
   virtual void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) = 0;
 };

@@ -36,11 +36,16 @@ admin::AdminTarget create_admin_target(origin::Origin& origin,
           .get_committed_matches = [&origin] { return origin.get_committed_matches(); }};
 }
 
-admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve) {
-  const auto apply_controls = [&edge, configured_reserve](const Controls& controls) {
-    edge::apply_controls(edge, controls, configured_reserve);
+admin::AdminTarget create_admin_target(edge::Edge& edge, const Settings& settings) {
+  const auto apply_controls = [&edge, settings](const Controls& controls) {
+    edge::apply_controls(edge, controls, settings.fog_loss_reserve);
   };
-  const auto collect_role_status = [&edge](admin::ServerStatus& status) {
+  const auto collect_role_status = [&edge, settings](admin::ServerStatus& status) {
+    status.settings = settings;
+    status.settings.overflow_url.clear();
+    status.set_flag("edge_cdn_known", "1 if there is an overflow URL or a cdn_playlist_url.",
+                    !status.controls.overflow_url.value_or(settings.overflow_url).empty() ||
+                        !settings.cdn_playlist_url.empty());
     status.is_drained = edge.is_drained();
     status.committed_matches = edge.get_committed_matches();
     status.set_flag("edge_joins_frozen", "1 if an operator has frozen joins.",

@@ -13,7 +13,7 @@ namespace fogrelay::server {
 [[nodiscard]] admin::AdminTarget create_admin_target(
     origin::Origin& origin, const std::vector<origin::TrackConfig>& tracks);
 // reset-reserve restores `configured_reserve`.
-[[nodiscard]] admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve);
+[[nodiscard]] admin::AdminTarget create_admin_target(edge::Edge& edge, const Settings& settings);
 [[nodiscard]] admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler);
 // Adds the encoders to an origin's `target`. `ingest` is null until the input has started.
 void add_encoder_controls(admin::AdminTarget& target, const std::unique_ptr<ingest::Ingest>& ingest,

@@ -43,7 +43,7 @@ LoginKeys::LoginKeys(const config_file::ConfigTable& table, bool is_public_only)
     table.reject_value("key_file", "set it, jwks_file or jwks_url");
   }
   load_keys();
-  if (!url_ && !has_keys_) table.reject_value("jwks_file", no_key_message);
+  if (!url_ && key_count_ == 0) table.reject_value("jwks_file", no_key_message);
 }
 
 TokenVerdict LoginKeys::verify_token(std::string_view token, Duration wall_time) {
@@ -81,7 +81,7 @@ void LoginKeys::load_keys() {
       table_.reject_value(name, error.what());
     }
   }
-  has_keys_ = !keys.empty();
+  key_count_ = keys.size();
   ViewerTokenVerifier verifier = tokens::create_viewer_token_verifier(policy_, std::move(keys));
   const std::lock_guard lock{mutex_};
   verifier_.swap(verifier);
@@ -95,6 +95,7 @@ std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,
         "login_keys_failing",
         "1 while there is no login key, or the previous ones stay in use after an error.",
         is_failing_.load());
+    sink.add_count("login_keys", "Usable keys for viewer tokens.", key_count_.load());
   });
   const std::filesystem::path stored_path =
       state_directory /
@@ -113,7 +114,7 @@ std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,
 
 void LoginKeys::poll_url(const std::filesystem::path& stored_path) {
   const TimePoint now = posix::get_monotonic_time();
-  const bool is_urgent = has_unknown_key_ || !has_keys_ || !url_error_.empty();
+  const bool is_urgent = has_unknown_key_ || key_count_ == 0 || !url_error_.empty();
   const Duration interval = is_urgent ? min_request_interval : request_interval;
   if (!url_ || now < retry_time_ || now - request_time_ < interval) return;
   request_time_ = now;
@@ -144,7 +145,7 @@ void LoginKeys::poll_sources(const std::filesystem::path& stored_path) {
   }
   if (!message.empty()) {
     message += "; the previous login keys stay in use";
-  } else if (!has_keys_) {
+  } else if (key_count_ == 0) {
     message = no_key_message;
   }
   is_failing_ = !message.empty();

@@ -38,7 +38,7 @@ class LoginKeys {
   std::optional<std::string> url_;
   std::optional<std::filesystem::path> ca_path_;
   std::string response_;  // Empty, or a valid key set.
-  bool has_keys_ = false;
+  std::atomic<std::size_t> key_count_ = 0;
   TimePoint request_time_ = infinite_past;
   TimePoint retry_time_ = infinite_past;  // The end of the latest Retry-After.
   std::string url_error_;

@@ -133,15 +133,6 @@ Duration get_backlog_tolerance(ByteView datagram) {
   return is_new_viewer ? 10ms : Duration::max();
 }
 
-std::vector<Address> read_origins(const config_file::ConfigTable& table) {
-  std::vector<Address> origins = config::read_server_addresses(table, "origins");
-  const std::size_t distinct_count = std::set<Address>{origins.begin(), origins.end()}.size();
-  if ((origins.size() != 1 && origins.size() != 3) || distinct_count != origins.size()) {
-    table.reject_value("origins", "expected one address or three different ones");
-  }
-  return origins;
-}
-
 std::shared_ptr<LoginKeys> read_login_keys(const config_file::ConfigTable& table,
                                            ServerConfig& config) {
   auto keys = std::make_shared<LoginKeys>(table.get_table("viewer_tokens"));
@@ -228,6 +219,15 @@ std::optional<prefix_file::PrefixFile> read_prefixes(const config_file::ConfigTa
 }
 
 }  // namespace
+
+std::vector<Address> read_origins(const config_file::ConfigTable& table) {
+  std::vector<Address> origins = config::read_server_addresses(table, "origins");
+  const std::size_t distinct_count = std::set<Address>{origins.begin(), origins.end()}.size();
+  if ((origins.size() != 1 && origins.size() != 3) || distinct_count != origins.size()) {
+    table.reject_value("origins", "expected one address or three different ones");
+  }
+  return origins;
+}
 
 OriginFile read_origin_config(const config_file::ConfigTable& table,
                               const std::vector<std::string>& assignments) {

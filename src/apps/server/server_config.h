@@ -72,6 +72,8 @@ struct PackagerFile {
 [[nodiscard]] PackagerFile read_packager_config(const config_file::ConfigTable& table,
                                                 const std::vector<std::string>& assignments);
 
+[[nodiscard]] std::vector<Address> read_origins(const config_file::ConfigTable& table);
+
 // True if the ingest source is the path of a file.
 [[nodiscard]] bool is_file_source(std::string_view source);
 // Resolves a file's path against the working directory, and leaves other sources unchanged.

@@ -15,6 +15,7 @@
 #include "apps/server/fleet_records.h"
 #include "apps/server/index_file.h"
 #include "apps/server/mixed_ingest.h"
+#include "apps/server/origin_watcher.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
@@ -99,6 +100,14 @@ class ServerHost {
     return endpoints_.emplace(loop_, name_.role).get_network();
   }
 
+  // The result must not outlive `role`.
+  [[nodiscard]] OriginListHandler create_origin_handler(auto& role) {
+    return [this, &role](const std::vector<Address>& origins) {
+      role.replace_origins(origins);
+      replica_->replace_origins(origins);
+    };
+  }
+
   void run_role(Node& role, const ServerConfig& config, std::vector<Address> other_origins,
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", format_server_name(name_),
@@ -120,6 +129,7 @@ class ServerHost {
       if (!replica.is_catching_up()) observe_sites(replica.get_replica().get_site_ids());
     });
     admin_config.replica = &replica;
+    replica_ = &replica.get_replica();
     std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {
       admin_config.listen_address = *options_.admin_address;
@@ -139,6 +149,7 @@ class ServerHost {
   posix::EventLoop loop_;
   KeyWatcher key_watcher_;
   std::optional<BrowserEndpoints> endpoints_;
+  ControlReplica* replica_ = nullptr;  // Set while the loop runs.
 };
 
 void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
@@ -230,7 +241,7 @@ void report_browser_limits(const std::vector<origin::TrackConfig>& tracks,
 
 }  // namespace
 
-void run_origin(OriginFile file) {
+void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   validate_inputs(file.inputs);
   ServerHost host{
       file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
@@ -295,11 +306,14 @@ void run_origin(OriginFile file) {
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
   add_encoder_controls(target, ingest, preferred_encoders);
   std::vector<Address> other_origins = file.config.origins;
-  std::erase(other_origins, file.config.origins[file.config.origin_index]);
+  const Address own_address = file.config.origins[file.config.origin_index];
+  std::erase(other_origins, own_address);
+  const std::jthread origin_watcher = watch_origins(config_path, other_origins, own_address, loop,
+                                                    host.create_origin_handler(*origin));
   host.run_role(*origin, file.config, std::move(other_origins), std::move(target));
 }
 
-void run_edge(EdgeFile file) {
+void run_edge(EdgeFile file, const std::filesystem::path& config_path) {
   ServerHost host{file.host, file.keys, {Role::edge, file.config.site_id}};
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
@@ -313,11 +327,12 @@ void run_edge(EdgeFile file) {
   file.config.get_input_delay = [&host] { return host.get_loop().get_backlog_duration(); };
   edge = edge::create_edge(file.config, host.accept_browsers(), posix::get_monotonic_time());
   host.get_loop().set_input_decoder(*edge);
-  admin::AdminTarget target =
-      create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
+  admin::AdminTarget target = create_admin_target(*edge, file.config.cluster->settings);
   viewers.extend_target(target);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};
   records.extend_target(target);
+  const std::jthread origin_watcher = watch_origins(
+      config_path, file.config.origins, {}, host.get_loop(), host.create_origin_handler(*edge));
   host.run_role(
       *edge, file.config, file.config.origins, std::move(target),
       {.queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}},
@@ -342,7 +357,7 @@ void run_scheduler(SchedulerFile file) {
   host.run_role(*scheduler, file.config, {}, std::move(target));
 }
 
-void run_packager(const PackagerFile& file) {
+void run_packager(const PackagerFile& file, const std::filesystem::path& config_path) {
   posix::raise_descriptor_limit();
   posix::EventLoop loop{{.bind_address = file.bind_address}};
   loop.stop_on_signals();
@@ -369,6 +384,11 @@ void run_packager(const PackagerFile& file) {
                                {.listen_address = *file.admin_address, .server_id = file.index},
                                {Role::packager, *packager}, loop)
                          : nullptr;
+  const std::jthread origin_watcher = watch_origins(config_path, file.config.origins, {}, loop,
+                                                    [&](const std::vector<Address>& origins) {
+                                                      packager->replace_origins(origins);
+                                                      replica.replace_origins(origins);
+                                                    });
   run_logged_service(loop, replica);
 }
 

@@ -5,9 +5,10 @@
 
 namespace fogrelay::server {
 
-void run_origin(OriginFile file);
-void run_edge(EdgeFile file);
+// A server follows the key `origins` in the file at `config_path`.
+void run_origin(OriginFile file, const std::filesystem::path& config_path);
+void run_edge(EdgeFile file, const std::filesystem::path& config_path);
 void run_scheduler(SchedulerFile file);
-void run_packager(const PackagerFile& file);
+void run_packager(const PackagerFile& file, const std::filesystem::path& config_path);
 
 }  // namespace fogrelay::server

@@ -210,6 +210,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_overflow_url(std::optional<std::string> url) override {
     context_.overflow_url = std::move(url).value_or(context_.settings.overflow_url);
   }
+  void replace_origins(const std::vector<Address>& origins) override {
+    follower_.replace_origins(origins);
+  }
   void set_rollout(double fraction) override { context_.rollout.set_fraction(now_, fraction); }
   [[nodiscard]] MatchTable get_committed_matches() const override {
     MatchTable matches;

@@ -76,6 +76,8 @@ class Edge : public Node, public InputDecoder {
   // Waiting players get the URL with their next answer. nullopt selects Settings::overflow_url.
   virtual void set_overflow_url(std::optional<std::string> url) = 0;
   // Only this share of the accounts is admitted. The players of the others are asked to leave.
+  // As OriginClient::replace_origins.
+  virtual void replace_origins(const std::vector<Address>& origins) = 0;
   virtual void set_rollout(double fraction) = 0;
   // The serials in the stream index, for the streams of the last catalog.
   [[nodiscard]] virtual MatchTable get_committed_matches() const = 0;

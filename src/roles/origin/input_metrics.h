@@ -19,6 +19,8 @@ struct InputMetrics {
   double backlog_seconds = 0;
   double has_video = 0;
   double has_alarm = 0;
+  double has_early_alarm = 0;
+  double is_cmaf = 0;
   double packing_ratio = 0;
   double has_packing_alarm = 0;
   double is_stopped = 0;

@@ -62,6 +62,21 @@ void InputMonitor::update_rates(TimePoint now) {
   if (++compared_window_count_ <= 0) return;
   measure_contract(now);
   update_alarm(now);
+  metrics_.has_early_alarm = is_early_mean_excessive(now) ? 1 : 0;
+}
+
+// A passage of high rate can still be offset by a later one, so this raises no alarm.
+bool InputMonitor::is_early_mean_excessive(TimePoint now) const {
+  const std::int64_t count = std::min({compared_window_count_, std::ssize(window_rates_),
+                                       get_input_duration(now) / window_duration});
+  if (std::cmp_greater_equal(count, mean_window_count)) return false;
+  // The windows can hold one keyframe or segment more than their share.
+  const Duration duration =
+      (count + 1) * window_duration + segment_duration_ + (is_cmaf() ? record_burst_duration : 0us);
+  const StreamContract& contract = track_.contract;
+  return std::accumulate(window_rates_.end() - count, window_rates_.end(), 0.0) >
+         contract.mean_rate.get_bytes_per_second() * mean_tolerance * to_seconds(duration) +
+             static_cast<double>(contract.buffer_size.value_or(0));
 }
 
 // A CMAF source may deliver a whole segment at once, so its rate is the mean over a segment.
@@ -167,6 +182,7 @@ InputMetrics InputMonitor::get_input_metrics() const {
   metrics.declared_mean_rate = contract.mean_rate.get_bytes_per_second();
   metrics.declared_peak_rate = find_peak_rate(contract).value_or(Bitrate{}).get_bytes_per_second();
   metrics.declared_buffer_size = static_cast<double>(contract.buffer_size.value_or(0));
+  metrics.is_cmaf = is_cmaf() ? 1 : 0;
   metrics.has_alarm = excess_time_ ? 1 : 0;
   return metrics;
 }

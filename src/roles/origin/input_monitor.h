@@ -44,6 +44,7 @@ class InputMonitor {
   void measure_segment(TimePoint end_time);
   void measure_contract(TimePoint now);
   [[nodiscard]] std::optional<std::string> describe_excess() const;
+  [[nodiscard]] bool is_early_mean_excessive(TimePoint now) const;
   void update_alarm(TimePoint now);
 
   const OriginConfig& config_;

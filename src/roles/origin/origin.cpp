@@ -146,6 +146,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     return matches;
   }
 
+  void replace_origins(const std::vector<Address>& origins) override {
+    peers_.replace_origins(origins);
+  }
+
   void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) override {
     input_programs_[track_id] = numbers;
   }

@@ -81,6 +81,8 @@ class Origin : public Node {
   // These two throw std::invalid_argument for a track that is not configured.
   virtual void handle_input(TimePoint now, TrackId track_id, InputData input) = 0;
   virtual void set_contract(TrackId track_id, const StreamContract& contract) = 0;
+  // As OriginClient::replace_origins. `origins` omits this one.
+  virtual void replace_origins(const std::vector<Address>& origins) = 0;
   // True while this origin leads and reaches a quorum. A lone origin becomes active within 1.5 s of
   // its start.
   [[nodiscard]] virtual bool is_active() const = 0;

@@ -316,8 +316,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     sessions_.apply_event(now, peer, event::Dequeue{});
   } else {
     queue_.add_player(now, peer, update);
-    if (!update.is_queued_elsewhere && !is_rehearsal_viewer(context_.server.get_peer(peer).id))
-      real_queued_peers_.insert(peer);
+    if (!is_rehearsal_viewer(context_.server.get_peer(peer).id)) real_queued_peers_.insert(peer);
     if (queue_.find_next_player(now) == peer) admit_player(now, peer);
   }
 

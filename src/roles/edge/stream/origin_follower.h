@@ -43,6 +43,7 @@ class OriginFollower final : private OriginClientListener {
     index_ = std::move(index);
     save_record_ = std::move(save_record);
   }
+  void replace_origins(const std::vector<Address>& origins) { client_.replace_origins(origins); }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);

@@ -52,6 +52,7 @@ struct FakeEdge final : edge::Edge {
   void set_revoked_nodes(std::set<std::uint64_t> /*node_ids*/) override {}
   void set_site_list(Bytes /*signed_list*/) override {}
   void set_overflow_url(std::optional<std::string> /*url*/) override {}
+  void replace_origins(const std::vector<Address>& /*origins*/) override {}
   void set_rollout(double /*fraction*/) override {}
   [[nodiscard]] MatchTable get_committed_matches() const override { return {}; }
   [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
@@ -124,7 +125,7 @@ struct RunningEdge {
   ServerConfig config{{.cluster = std::make_shared<ClusterInfo>()}, make_keys()};
   FakeEdge edge;
   posix::EventLoop loop{{}};
-  AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
+  AdminTarget target = fogrelay::server::create_admin_target(edge, Settings{});
   std::binary_semaphore slow_query_start{0};
   std::binary_semaphore slow_query_end{0};
   ReplicaHost replica;

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "apps/admin/kickoff_checks.h"
+
 namespace fogrelay::admin {
 namespace {
 
@@ -127,10 +129,11 @@ TEST_F(ClusterProblemsTest, TheFogShareIsUnknownWithoutViewers) {
 }
 
 TEST_F(ClusterProblemsTest, NamesADeadPackagerAndIncompatiblePeers) {
+  add_server({Role::packager, 0}, {});
   add_server({Role::packager, 1}, {});
   fail_server(Role::packager, 1);
   set_metric(Role::scheduler, 3, "scheduler_clients_incompatible", 1);
-  EXPECT_THAT(get_titles(), ElementsAre("1 of 131 servers not ready: packager 1",
+  EXPECT_THAT(get_titles(), ElementsAre("1 of 132 servers not ready: packager 1",
                                         "Incompatible peers at site 3"));
 }
 
@@ -143,11 +146,12 @@ TEST_F(ClusterProblemsTest, EdgeThatAwaitsItsFirstReportIsNoProblem) {
 TEST_F(ClusterProblemsTest, ControlsThatDifferAreAProblemOnceTheyHaveHadTimeToSpread) {
   for (std::uint32_t id = 0; id < site_count; ++id) {
     ServerStatus& status = *get_reply(Role::edge, id).status;
-    status.controls.revoked_viewer_ids = {id == 3 || id == 4 ? 1U : 2U};
-    status.recent_controls = {"revoked_viewers"};
+    const std::uint32_t viewer_id = id == 3 || id == 4 ? 1 : 2;
+    status.controls.revoked_viewer_ids = {viewer_id};
+    status.recent_control_digests = {0, viewer_id};
   }
   EXPECT_THAT(get_titles(), IsEmpty());
-  for (ServerReply& reply : replies) reply.status->recent_controls.clear();
+  for (ServerReply& reply : replies) reply.status->recent_control_digests.erase(0);
   EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
 }
 
@@ -158,10 +162,13 @@ TEST_F(ClusterProblemsTest, EdgeThatMissedAWholeBreakHasOtherControls) {
 }
 
 TEST_F(ClusterProblemsTest, LastingDifferenceShowsWhileAnotherControlSpreads) {
-  for (ServerReply& reply : replies) reply.status->recent_controls = {"revoked_viewers"};
+  for (ServerReply& reply : replies) reply.status->recent_control_digests = {1, 2};
   get_reply(Role::edge, 3).status->controls.revoked_viewer_ids = {1};
+  get_reply(Role::edge, 3).status->recent_control_digests = {1};
   EXPECT_THAT(get_titles(), IsEmpty());
-  get_reply(Role::edge, 4).status->controls.are_joins_frozen = true;
+  // It receives each new revocation, but lacks an earlier one.
+  get_reply(Role::edge, 4).status->controls.revoked_viewer_ids = {7};
+  get_reply(Role::edge, 4).status->recent_control_digests = {3, 4};
   EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edge 4"));
   set_metric(Role::edge, 3, "controls_isolated", 1);
   EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
@@ -177,8 +184,11 @@ TEST_F(ClusterProblemsTest, AbbreviatedRevocationsCompareLikeWholeOnes) {
 }
 
 TEST_F(ClusterProblemsTest, NamesTheSitesOfTheNewestListThatTheOperatorFileLacks) {
-  get_reply(Role::edge, 0).status->site_ids = {0, 1, 70};
-  get_reply(Role::edge, 1).status->site_ids = {0, 1, 71};
+  for (const std::uint32_t edge_id : {0, 1}) {
+    std::set<std::uint32_t>& site_ids = get_reply(Role::edge, edge_id).status->site_ids;
+    for (std::uint32_t id = 0; id < site_count; ++id) site_ids.insert(id);
+    site_ids.insert(70 + edge_id);
+  }
   get_reply(Role::edge, 1).status->site_list_version = 1;
   EXPECT_THAT(get_titles(), ElementsAre("The operator file lacks site 71"));
 }
@@ -310,6 +320,118 @@ TEST_F(ClusterProblemsTest, AbbreviatesALongListOfFailedSites) {
             "22 of 130 servers not ready: sites 10-24, 30, 32, 34, 36, 38 and 2 more");
   EXPECT_THAT(problem.detail, testing::HasSubstr("Unreachable: edges 10-24 (refused)."));
   EXPECT_EQ(problem.site_ids.size(), 22);
+}
+
+// The cluster has one track, and edges of 100 Mbps.
+class KickoffTest : public ClusterProblemsTest {
+ protected:
+  KickoffTest() {
+    for (ServerReply& reply : replies) reply.status->uptime_seconds = 60;
+    get_reply(Role::origin, 0).status->tracks = {{.stream_name = "main"}};
+    set_track_metric("input_bytes_per_second", 5e5);
+    set_track_metric("planning_bytes_per_second", 5e5);
+    set_edge_metrics("edge_egress_cap_bytes_per_second", 12.5e6);
+    set_edge_metrics("edge_cdn_known", 0);
+  }
+
+  void set_track_metric(const std::string& name, double value) {
+    get_reply(Role::origin, 0).status->tracks[0].metrics["origin_track_" + name].value = value;
+  }
+  [[nodiscard]] std::vector<std::string> list_failures(std::uint32_t viewer_count = 100) const {
+    std::vector<std::string> texts;
+    for (const KickoffCheck& check : run_kickoff_checks(replies, {viewer_count})) {
+      if (check.result == CheckResult::failed) texts.push_back(check.text);
+    }
+    return texts;
+  }
+  void expect_problem(const std::string& title, ProblemSeverity severity) const {
+    EXPECT_THAT(get_problems(),
+                testing::Contains(testing::AllOf(testing::Field(&Problem::title, title),
+                                                 testing::Field(&Problem::severity, severity))));
+    EXPECT_THAT(list_failures(), testing::Contains(testing::StartsWith(title)));
+  }
+};
+
+TEST_F(KickoffTest, PassesAFaultlessCluster) { EXPECT_THAT(list_failures(), IsEmpty()); }
+
+TEST_F(KickoffTest, FailsWithoutCurrentLoginKeys) {
+  set_metric(Role::edge, 3, "login_keys_failing", 1);
+  set_metric(Role::edge, 3, "login_keys", 1);
+  expect_problem("Login keys cannot be read at edge 3", ProblemSeverity::warning);
+  set_metric(Role::edge, 3, "login_keys", 0);
+  expect_problem("No login key at edge 3", ProblemSeverity::critical);
+}
+
+TEST_F(KickoffTest, FailsIfEveryTokenIsRefused) {
+  set_metric(Role::edge, 3, "edge_clients_denied", 2);
+  set_metric(Role::edge, 3, "edge_denied_wrong_issuer_total", 2);
+  EXPECT_THAT(list_failures(), IsEmpty());
+  set_edge_metrics("edge_players_admitted", 0);
+  expect_problem("Clients are refused at site 3", ProblemSeverity::critical);
+}
+
+TEST_F(KickoffTest, FailsIfAClockDiffers) {
+  set_edge_metrics("clock_seconds", 1000);
+  set_metric(Role::edge, 2, "clock_seconds", 1005);
+  set_metric(Role::edge, 3, "clock_seconds", 980);
+  expect_problem("The clock differs at edge 3", ProblemSeverity::warning);
+}
+
+TEST_F(KickoffTest, FailsIfAnOriginLacksAnEdgeOrAPeer) {
+  set_metric(Role::origin, 1, "origin_edges", site_count - 1);
+  expect_problem("Failover is at risk at origin 1", ProblemSeverity::warning);
+  get_reply(Role::edge, 3).status->uptime_seconds = 1;
+  EXPECT_THAT(list_failures(), IsEmpty());
+  set_metric(Role::origin, 0, "origin_peers", 0);
+  expect_problem("Failover is at risk at origin 0", ProblemSeverity::warning);
+}
+
+TEST_F(KickoffTest, FailsWithAnUnannouncedSite) {
+  for (ServerReply& reply : replies) {
+    for (std::uint32_t id = 1; id < site_count; ++id) reply.status->site_ids.insert(id);
+  }
+  get_reply(Role::edge, 0).status->site_ids.insert(0);
+  get_reply(Role::edge, 0).status->site_list_version = 1;
+  expect_problem("The site is not announced at edge 0", ProblemSeverity::warning);
+}
+
+TEST_F(KickoffTest, RolloutNeedsACdnAndCapacityForItsShare) {
+  constexpr std::uint32_t viewer_count = 10'000;
+  EXPECT_THAT(list_failures(viewer_count), ElementsAre(testing::HasSubstr("expected viewers")));
+  for (ServerReply& reply : replies) reply.status->controls.rollout_fraction = 0.01;
+  expect_problem("Accounts outside the rollout get no video at edges 0-63",
+                 ProblemSeverity::critical);
+  set_edge_metrics("edge_cdn_known", 1);
+  EXPECT_THAT(list_failures(viewer_count), IsEmpty());
+  set_edge_metrics("edge_cdn_known", 0);
+  set_track_metric("input_is_cmaf", 1);
+  EXPECT_THAT(list_failures(viewer_count), IsEmpty());
+}
+
+TEST_F(KickoffTest, CapacityFollowsTheSettingsOfTheEdges) {
+  EXPECT_THAT(list_failures(1200), IsEmpty());
+  for (ServerReply& reply : replies) {
+    reply.status->settings.edge_margin = 0.3;
+    reply.status->settings = nlohmann::json(*reply.status).get<ServerStatus>().settings;
+  }
+  EXPECT_THAT(list_failures(1200), ElementsAre(testing::HasSubstr("expected viewers")));
+}
+
+TEST_F(KickoffTest, FailsIfTheFirstSecondsOfATrackExceedItsRate) {
+  set_track_metric("input_early_rate_alarm", 1);
+  EXPECT_THAT(list_failures(), ElementsAre(testing::HasSubstr("Its mean so far exceeds")));
+}
+
+TEST_F(KickoffTest, FaultsThatStopTheVideoAreCritical) {
+  get_reply(Role::origin, 0).status->tracks[0].input_error = "the audio has stalled";
+  expect_problem("The source of track main/ fails", ProblemSeverity::critical);
+  for (const std::uint32_t id : {0, 1}) set_metric(Role::origin, id, "origin_storage_healthy", 0);
+  expect_problem("Storage fails at origins 0-1", ProblemSeverity::critical);
+  add_server({Role::packager, 0}, {{"packager_stalled", {1}}});
+  replies.back().status->uptime_seconds = 60;
+  expect_problem("No packager serves the CDN", ProblemSeverity::critical);
+  for (ServerReply& reply : replies) reply.status->controls.is_draining = true;
+  expect_problem("No edge admits viewers", ProblemSeverity::critical);
 }
 
 }  // namespace

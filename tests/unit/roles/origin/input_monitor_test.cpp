@@ -17,6 +17,24 @@ TEST(InputMonitorTest, InputCountsAtOneFrameASecondButNotWithoutVideo) {
   }
 }
 
+TEST(InputMonitorTest, FirstSecondsAboveTheDeclaredRateRaiseOnlyTheEarlyAlarm) {
+  const TrackConfig track{.contract = {.mean_rate = Bitrate::from_bytes_per_second(100'000),
+                                       .peak_rate = Bitrate::from_bytes_per_second(200'000)}};
+  OriginConfig config;
+  config.cluster = std::make_shared<ClusterInfo>();
+  for (const std::size_t size : {10'000, 13'000}) {
+    InputMonitor monitor(config, track, {});
+    // The encoder starts 40 s after the origin.
+    for (Duration time = 50ms; time < 50s; time += 100ms) {
+      const Bytes bytes(size);
+      if (time > 40s) monitor.add_input(TimePoint{time}, {.bytes = bytes});
+      monitor.update_rates(TimePoint{time});
+    }
+    EXPECT_EQ(monitor.get_input_metrics().has_alarm, 0);
+    EXPECT_EQ(monitor.get_input_metrics().has_early_alarm, size > 10'000 ? 1 : 0);
+  }
+}
+
 // The ingest passes a burst at once, and the rest of each segment at the declared rate.
 TEST(InputMonitorTest, CmafSegmentsOfSixSecondsRaiseNoAlarmAndShowTheirRate) {
   constexpr double declared_rate = 160'000;
@@ -31,6 +49,7 @@ TEST(InputMonitorTest, CmafSegmentsOfSixSecondsRaiseNoAlarmAndShowTheirRate) {
     monitor.add_input(TimePoint{time}, {.bytes = bytes, .is_random_access = is_start});
     monitor.update_rates(TimePoint{time});
     ASSERT_EQ(monitor.get_input_metrics().has_alarm, 0) << time.count();
+    ASSERT_EQ(monitor.get_input_metrics().has_early_alarm, 0) << time.count();
     if (time < 13s) continue;
     ASSERT_NEAR(monitor.get_input_metrics().rate, 120'000, 20'000) << time.count();
   }
