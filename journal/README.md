@@ -184,6 +184,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [session-records](session-records.md): Recording what each account saw.
 - [rehearsal](rehearsal.md): Real players against a deployed cluster, and how servers tell them from viewers.
 - [match-report](match-report.md): Viewer totals on the edges, the labels `stream` and `client`, and dating an outage.
+- [kickoff-checks](kickoff-checks.md): Which alerts and causes of a denial or a stall `preflight` and `status` see.
 - [match-history](match-history.md): Past problems and long charts on the operations page, and `fogrelay preflight`.
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.

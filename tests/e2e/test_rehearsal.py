@@ -108,6 +108,7 @@ def test_players_verify_a_cmaf_stream(pool, start_cluster):
     with Source(pool) as source:
         url = start_ffmpeg_dash(source)
         cluster = start_cluster("--input", url, "--site-count", 1, "--fog-count", 0)
+        wait_for_log(cluster.process, "player.toml --listen")
         wait_until(
             lambda: Operator(cluster).run_command("preflight", check=False).returncode == 0,
             "the stream",
