@@ -102,6 +102,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## The origin and its input
 
+- [etcd-attempts](etcd-attempts.md): Asking all members of etcd at once, without abandoning a slow one.
 - [origin-election](origin-election.md): Electing the active origin by compare-and-swap instead of an etcd lease.
 - [origin-replication](origin-replication.md): Replicating the log without writing a consensus protocol.
 - [origin-with-many-tracks](origin-with-many-tracks.md): Recovering from a partition with 160 tracks, by steps that do not grow with the tracks or the history.
@@ -111,6 +112,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [origin-media-time](origin-media-time.md): Stalls, late input and failover by the encoder's timestamps.
 - [cmaf-failover](cmaf-failover.md): A new leader continues a CMAF source by object offsets, and stores late records.
 - [origin-full-disk](origin-full-disk.md): Recovering when the log fills its disk.
+- [encoder-choice](encoder-choice.md): One encoder for all origins, across restarts.
 - [encoder-reconnection](encoder-reconnection.md): Choosing among several senders when an encoder fails silently.
 - [program-selection](program-selection.md): Selecting one program of a multiplex.
 - [random-access-points](random-access-points.md): Finding keyframes and discontinuities in broadcast streams.

@@ -8,4 +8,6 @@ Status: fixed. Area: Ingest and players.
 
 **Fix.** Only `switch-encoder` returns to a sender from which another has taken over. A ladder can then stay on two encoders.
 
-**Test.** `SenderSelectionTest.ARenditionDoesNotReturnToADefaultEncoderThatHasFailed`.
+**Test.** `SenderSelectionTest.ARenditionReturnsToItsDefaultEncoderLaterAfterEachFailure`.
+
+The rendition now [returns after a stable period](ladder-stays-split-after-input-loss.md).

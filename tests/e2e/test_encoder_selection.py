@@ -2,8 +2,10 @@
 
 import re
 import socket
+import time
 
 import pytest
+from cluster import wait_for_log
 from media_streams import UdpEncoder, encode_stream, get_publish_command, read_frames
 from operator_commands import Operator, find_free_port
 from processes import run_fogrelay, wait_until
@@ -47,6 +49,42 @@ def test_renditions_that_start_with_different_encoders_converge(start_cluster, s
     start_encoder(cluster, "127.0.0.2", port)
     start_encoder(cluster, "127.0.0.3", port + 1)
     wait_for_takeover(cluster, start_encoder(cluster, "127.0.0.2", port + 1))
+
+
+@pytest.mark.parametrize("origin_count", [1, 3])
+def test_restarted_origin_ignores_a_backup_that_arrives_first(
+    start_cluster, tmp_path, origin_count
+):
+    frames = read_frames(encode_stream(tmp_path / "source.ts", kbps=300)) * 20
+    port = find_free_port(origin_count)
+    cluster = start_cluster(
+        *ORIGIN_ONLY, "--input", get_input_url(port), "--origin-count", origin_count
+    )
+    backup, *encoders = [UdpEncoder(port + index) for index in (0, *range(origin_count))]
+    backup.sockets[0].bind(("127.0.0.3", 0))
+    for encoder in encoders:
+        encoder.sockets[0].bind(("127.0.0.2", 0))
+        encoder.start_sending(frames)
+    try:
+        wait_until(
+            lambda: len(list(cluster.directory.rglob("input_encoders.json"))) == origin_count,
+            "the stored choices",
+        )
+        origin = cluster.get_members("origin")[0]
+        cluster.kill_member(origin)
+        encoders.pop(0).stop_sending()
+        if origin_count > 1:  # The others have the choice.
+            for path in cluster.directory.rglob(f"{origin.name}/input_encoders.json"):
+                path.unlink()
+        backup.start_sending(frames)
+        encoders.append(backup)
+        start_time = time.monotonic()
+        process = cluster.restart_member(origin)
+        wait_for_log(process, "receiving input from UDP sender 127.0.0.3")
+        assert time.monotonic() - start_time >= 1.5
+    finally:
+        for encoder in encoders:
+            encoder.stop_sending()
 
 
 def test_restarted_origin_with_a_file_input_keeps_its_preferred_encoder(

@@ -13,7 +13,10 @@ constexpr std::size_t max_file_size = 1 << 20;
 constexpr Duration max_time_base_drift = 2s;
 constexpr Duration min_write_interval = 5s;
 
-nlohmann::json encode_headers(const ingest::CodecHeaders& headers, Duration wall_clock_offset) {
+}  // namespace
+
+nlohmann::json encode_codec_headers(const ingest::CodecHeaders& headers,
+                                    Duration wall_clock_offset) {
   return {{"host", headers.host},
           {"codec", headers.codec},
           {"parameter_sets", headers.parameter_sets},
@@ -21,32 +24,10 @@ nlohmann::json encode_headers(const ingest::CodecHeaders& headers, Duration wall
           {"wall_time_us", (headers.time.time_since_epoch() + wall_clock_offset) / 1us}};
 }
 
-ingest::CodecHeaders decode_headers(const nlohmann::json& json, Duration wall_clock_offset) {
+ingest::CodecHeaders decode_codec_headers(const nlohmann::json& json, Duration wall_clock_offset) {
   const Duration wall_time{json.at("wall_time_us").get<std::int64_t>()};
   return {json.at("host"), json.at("codec"), json.at("parameter_sets").get<Bytes>(), json.at("dts"),
           TimePoint{wall_time - wall_clock_offset}};
-}
-
-}  // namespace
-
-void exchange_codec_headers(ingest::Ingest& ingest, std::size_t track_index, origin::Origin& origin,
-                            const origin::OriginConfig& config) {
-  const TrackId track_id = config.tracks.at(track_index).id;
-  const Duration wall_clock_offset = config.get_wall_clock_offset();
-  const std::optional<ingest::CodecHeaders> headers = ingest.find_codec_headers(track_index);
-  origin.set_codec_headers(
-      track_id,
-      headers ? nlohmann::json::to_cbor(encode_headers(*headers, wall_clock_offset)) : Bytes{});
-  std::vector<ingest::CodecHeaders> peer_headers;
-  for (const Bytes& bytes : origin.list_peer_codec_headers(track_id)) {
-    try {
-      peer_headers.push_back(decode_headers(nlohmann::json::from_cbor(bytes), wall_clock_offset));
-    } catch (const nlohmann::json::exception& error) {
-      spdlog::debug("ignoring another origin's codec headers for track {}: {}", track_id.value,
-                    error.what());
-    }
-  }
-  ingest.set_peer_codec_headers(track_index, std::move(peer_headers));
 }
 
 CodecHeaderFile::CodecHeaderFile(const std::filesystem::path& state_directory, TrackId track_id,
@@ -55,7 +36,7 @@ CodecHeaderFile::CodecHeaderFile(const std::filesystem::path& state_directory, T
   if (!std::filesystem::exists(path_)) return;
   try {
     const auto json = nlohmann::json::parse(posix::read_text_file(path_, max_file_size));
-    headers_ = decode_headers(json, wall_clock_offset);
+    headers_ = decode_codec_headers(json, wall_clock_offset);
   } catch (const std::exception& error) {
     spdlog::warn("ignoring {}, which has no readable codec headers: {}", path_.string(),
                  error.what());
@@ -71,7 +52,7 @@ void CodecHeaderFile::store_headers(const ingest::CodecHeaders& headers,
   headers_ = headers;
   write_time_ = headers.time;
   try {
-    posix::write_text_file(path_, encode_headers(headers, wall_clock_offset).dump(),
+    posix::write_text_file(path_, encode_codec_headers(headers, wall_clock_offset).dump(),
                            posix::FileAccess::everyone);
   } catch (const std::system_error& error) {
     spdlog::error("a restart will lose the codec headers: {}", error.what());

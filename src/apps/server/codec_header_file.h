@@ -1,18 +1,20 @@
-// Keeps the codec headers of a track's encoder across a restart, and shares them with the other
-// origins, because the encoder may never repeat them.
+// Keeps the codec headers of a track's encoder across a restart, because the encoder may never
+// repeat them.
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 
 #include "media/ingest/codec_header_cache.h"
-#include "media/ingest/ingest.h"
 #include "roles/origin/origin.h"
 
 namespace fogrelay::server {
 
-// Passes the headers between the ingest and the other origins. Call it several times a second.
-void exchange_codec_headers(ingest::Ingest& ingest, std::size_t track_index, origin::Origin& origin,
-                            const origin::OriginConfig& config);
+[[nodiscard]] nlohmann::json encode_codec_headers(const ingest::CodecHeaders& headers,
+                                                  Duration wall_clock_offset);
+// Throws nlohmann::json::exception.
+[[nodiscard]] ingest::CodecHeaders decode_codec_headers(const nlohmann::json& json,
+                                                        Duration wall_clock_offset);
 
 class CodecHeaderFile {
  public:

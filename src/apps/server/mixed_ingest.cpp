@@ -100,6 +100,10 @@ class MixedIngest final : public ingest::Ingest {
   void set_preferred_encoder(std::size_t track_index, const std::string& address) override {
     call_ts_ingest(&Ingest::set_preferred_encoder, track_index, address);
   }
+  void set_chosen_encoder(std::size_t track_index, const std::string& host,
+                          bool is_required) override {
+    call_ts_ingest(&Ingest::set_chosen_encoder, track_index, host, is_required);
+  }
   void set_peer_codec_headers(std::size_t track_index,
                               std::vector<ingest::CodecHeaders> headers) override {
     call_ts_ingest(&Ingest::set_peer_codec_headers, track_index, headers);

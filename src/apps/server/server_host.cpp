@@ -10,10 +10,10 @@
 #include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/browser_endpoints.h"
-#include "apps/server/codec_header_file.h"
 #include "apps/server/disclosure_file.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/index_file.h"
+#include "apps/server/input_keeper.h"
 #include "apps/server/mixed_ingest.h"
 #include "apps/server/origin_watcher.h"
 #include "apps/server/prefix_watcher.h"
@@ -266,13 +266,10 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   log_planning_rates(file.config);
 
   std::vector<ProgramKeeper> program_keepers;
-  std::vector<CodecHeaderFile> header_files;
+  InputKeeper input_keeper{file, posix::get_monotonic_time()};
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
     file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
-    header_files.emplace_back(file.host.state_directory, file.config.tracks[index].id,
-                              file.config.get_wall_clock_offset());
-    file.inputs[index].codec_headers = header_files.back().get_headers();
   }
 
   // An inactive origin discards its input, so a lone origin reads a file only once it is active.
@@ -286,17 +283,14 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
     ingest = start_origin_ingest(file, loop, *origin);
   }
   std::map<std::string, std::string> preferred_encoders;
-  loop.add_periodic_task(100ms, [&](TimePoint) {
+  loop.add_periodic_task(100ms, [&](TimePoint now) {
     if (!ingest) return;
     for (ProgramKeeper& keeper : program_keepers) keeper.exchange_choices(*ingest, *origin);
+    input_keeper.exchange_state(now, *ingest, *origin);
     ingest->align_encoders();
     for (std::size_t index = 0; index < file.inputs.size(); ++index) {
       ingest->set_preferred_encoder(index,
                                     preferred_encoders[file.config.tracks[index].stream_name]);
-      exchange_codec_headers(*ingest, index, *origin, file.config);
-      if (const auto headers = ingest->find_codec_headers(index)) {
-        header_files[index].store_headers(*headers, file.config.get_wall_clock_offset());
-      }
     }
   });
   loop.add_metric_source([&ingest](MetricSink& sink) {

@@ -11,6 +11,11 @@ constexpr std::size_t max_entry_count = 32;
 constexpr Duration max_time_base_error = 5s;
 constexpr Duration max_connection_overlap = 500ms;
 
+bool has_common_frame(const CodecHeaders& first, const CodecHeaders& second) {
+  return std::ranges::find_first_of(first.frame_hashes, second.frame_hashes) !=
+         first.frame_hashes.end();
+}
+
 }  // namespace
 
 Duration CodecHeaders::get_time_base_error(const CodecHeaders& other) const {
@@ -43,9 +48,10 @@ Bytes CodecHeaderCache::find_parameter_sets(const CodecHeaders& headers) const {
     const bool is_continuous = error <= max_time_base_error;
     const bool has_same_host = candidate.host == headers.host;
     const bool has_ended = candidate.time <= headers.start_time + max_connection_overlap;
-    // An encoder can have restarted with other settings while the origin was down.
-    const bool is_match = is_restored ? is_continuous && has_same_host
-                                      : is_continuous || (has_same_host && has_ended);
+    // An encoder can have restarted with other settings while the origin was down. A backup encoder
+    // can share the primary's time base.
+    const bool is_match = has_same_host ? is_continuous || (has_ended && !is_restored)
+                                        : is_continuous && has_common_frame(headers, candidate);
     if (is_match && candidate.codec == headers.codec) {
       candidates_by_rank[{has_same_host, is_continuous, has_ended, -error}] = &candidate;
     }

@@ -8,14 +8,16 @@
 
 namespace fogrelay::ingest {
 
-// The address and the time base identify the encoder.
+// The address and the time base identify the encoder. So does a frame that two senders have both
+// sent.
 struct CodecHeaders {
   std::string host;
   containers::Codec codec{};
   Bytes parameter_sets;  // In Annex B format.
   std::int64_t dts = 0;  // Of a frame that arrived at `time`.
   TimePoint time;
-  TimePoint start_time;  // When the sender's first frame arrived.
+  TimePoint start_time;                   // When the sender's first frame arrived.
+  std::vector<std::size_t> frame_hashes;  // Of recent PES packets, timestamps included. Not stored.
 
   // The difference between the intervals of `dts` and of `time`.
   [[nodiscard]] Duration get_time_base_error(const CodecHeaders& other) const;

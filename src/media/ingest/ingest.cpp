@@ -76,6 +76,7 @@ class ThreadedIngest final : public Ingest {
         pipelines_[index] = &reader.splitter.add_pipeline(create_input_handler(tracks, index),
                                                           tracks[index].program_number);
         pipelines_[index]->set_chosen_programs(tracks[index].chosen_program_numbers);
+        pipelines_[index]->set_chosen_encoder("", tracks[index].awaits_chosen_encoder);
         if (const auto& headers = tracks[index].codec_headers) {
           pipelines_[index]->restore_codec_headers(*headers);
         }
@@ -119,6 +120,10 @@ class ThreadedIngest final : public Ingest {
       for (InputPipeline* pipeline : std::span{pipelines}.subspan(1))
         pipeline->set_default_encoder(host);
     }
+  }
+  void set_chosen_encoder(std::size_t track_index, const std::string& host,
+                          bool is_required) override {
+    pipelines_.at(track_index)->set_chosen_encoder(host, is_required);
   }
   void set_peer_codec_headers(std::size_t track_index, std::vector<CodecHeaders> headers) override {
     pipelines_.at(track_index)->set_peer_codec_headers(std::move(headers));

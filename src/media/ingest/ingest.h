@@ -31,7 +31,8 @@ struct IngestOptions {
   // Earlier choices, for a track without program_number: see InputPipeline::set_chosen_programs.
   std::vector<std::uint16_t> chosen_program_numbers;
   std::optional<CodecHeaders> codec_headers;  // From an earlier process.
-  std::string stream_name;  // Tracks with the same name are renditions of one stream.
+  bool awaits_chosen_encoder = false;  // No encoder is relayed before Ingest::set_chosen_encoder.
+  std::string stream_name;             // Tracks with the same name are renditions of one stream.
   // Off by default, because the output is then no longer the encoder's bytes, and has 220 kbit/s
   // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
   // journal/page-formats.md.
@@ -63,6 +64,8 @@ class Ingest {
   [[nodiscard]] virtual std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const = 0;
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
+  virtual void set_chosen_encoder(std::size_t track_index, const std::string& host,
+                                  bool is_required) = 0;
   virtual void set_peer_codec_headers(std::size_t track_index,
                                       std::vector<CodecHeaders> headers) = 0;
   [[nodiscard]] virtual std::optional<CodecHeaders> find_codec_headers(

@@ -26,7 +26,11 @@ constexpr Duration random_access_timeout = 12s;
 constexpr Duration log_interval = 5s;
 // A preferred encoder must have sent for this long, so that an unstable one stays the backup.
 constexpr Duration min_preferred_duration = 2s;
-constexpr Duration max_keyframe_wait = 4s;  // Some encoders do not mark their keyframes.
+// The same for an encoder that has failed, unless the operator prefers it. Each further failure
+// doubles it.
+constexpr Duration min_recovery_duration = 10s;
+constexpr int max_recovery_doubling_count = 5;
+constexpr Duration max_keyframe_wait = 4s;  // For an encoder that does not mark its keyframes.
 constexpr Duration max_input_gap = 1s;
 
 std::string find_address(std::string_view sender_name) {
@@ -35,6 +39,10 @@ std::string find_address(std::string_view sender_name) {
     if (parse_address(text)) return std::string{text};
   }
   return {};
+}
+
+bool has_address(std::string_view sender_name, std::string_view address) {
+  return !address.empty() && EncoderStatus{find_address(sender_name)}.matches_address(address);
 }
 
 }  // namespace
@@ -96,6 +104,12 @@ void InputPipeline::set_preferred_encoder(const std::string& address) {
 void InputPipeline::set_default_encoder(const std::string& address) {
   const std::scoped_lock lock(mutex_);
   default_address_ = address;
+}
+
+void InputPipeline::set_chosen_encoder(const std::string& host, bool is_required) {
+  const std::scoped_lock lock(mutex_);
+  chosen_host_ = host;
+  is_chosen_host_required_ = is_required;
 }
 
 void InputPipeline::restore_codec_headers(const CodecHeaders& headers) {
@@ -232,9 +246,10 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
     const Duration overlap = sender.has_earlier_packets() ? 0s : max_sender_overlap;
     const bool has_discarded = sender.discard_packets_before(
         std::max(last_active_time_ - overlap, now - max_standby_delay));
+    if (is_excluded_at_start(name)) return;
     if (can_take_over(now, sender)) {
       if (active_sender_ != nullptr) {
-        active_sender_->second.has_failed = true;
+        ++active_sender_->second.failure_count;
         spdlog::warn("input from {} is replaced, because it sends no {}", active_sender_->first,
                      sender.declares_video() ? "video" : "audio");
       }
@@ -319,26 +334,44 @@ bool InputPipeline::can_take_over(TimePoint now, const InputSender& standby) con
     return false;
   }
   // The standby must be several frames ahead, or two senders with a low frame rate would alternate.
-  const TimePoint stop_time =
-      standby.declares_video() ? activity.video_time : activity.primary_time;
+  // A sender can become active with its tables, before its first frame.
+  const TimePoint stop_time = std::max(
+      activation_time_, standby.declares_video() ? activity.video_time : activity.primary_time);
   return now - stop_time >= takeover_timeout &&
          standby.get_activity().pes_start_times.front() > stop_time;
 }
 
+bool InputPipeline::is_excluded_at_start(const std::string& sender_name) const {
+  return is_chosen_host_required_ && sender_change_count_ == 0 &&
+         !find_address(sender_name).empty() && !has_address(sender_name, chosen_host_);
+}
+
+const std::string& InputPipeline::get_target_address() const {
+  if (!preferred_address_.empty()) return preferred_address_;
+  const bool has_default_sender = std::ranges::any_of(senders_, [this](const NamedSender& sender) {
+    return has_address(sender.first, default_address_);
+  });
+  return has_default_sender ? default_address_ : chosen_host_;
+}
+
 bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
-  const std::string& address = preferred_address_.empty() ? default_address_ : preferred_address_;
-  const auto is_preferred = [&](const NamedSender& sender) {
-    return EncoderStatus{find_address(sender.first)}.matches_address(address);
-  };
-  if (address.empty() || !is_preferred(standby) || is_preferred(*active_sender_)) return false;
-  // Only the operator's choice returns to an encoder that may fail again.
-  if (preferred_address_.empty() && standby.second.has_failed) return false;
-  const SenderActivity& activity = standby.second.get_activity();
+  const auto& [name, sender] = standby;
+  const std::string& address = get_target_address();
+  if (!has_address(name, address) || has_address(active_sender_->first, address)) return false;
+  const SenderActivity& activity = sender.get_activity();
   const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
   if (now - std::exchange(preferred_input_time_, input_time) > max_input_gap)
     preferred_start_time_ = now;
+  Duration min_duration = min_preferred_duration;
+  if (preferred_address_.empty() && sender.failure_count > 0) {
+    min_duration = min_recovery_duration *
+                   (1 << std::min(sender.failure_count - 1, max_recovery_doubling_count));
+  }
+  const bool can_mark_keyframe =
+      now - std::max(activity.keyframe_time, sender.get_start_time()) < random_access_timeout;
+  if (activity.keyframe_time != now && can_mark_keyframe) return false;
   const Duration wait = activity.keyframe_time == now ? 0s : max_keyframe_wait;
-  return now - preferred_start_time_ >= min_preferred_duration + wait;
+  return now - preferred_start_time_ >= min_duration + wait;
 }
 
 void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
@@ -347,6 +380,7 @@ void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
   spdlog::info("receiving input from {}", name);
   sender.repeat_headers();
   active_sender_ = &named_sender;
+  activation_time_ = now;
   ++sender_change_count_;
   last_random_access_time_ = now;
   if (aac_inserter_) aac_inserter_.emplace();

@@ -46,6 +46,9 @@ class InputPipeline {
   void set_preferred_encoder(const std::string& address);
   // The same for the time in which set_preferred_encoder selects none.
   void set_default_encoder(const std::string& address);
+  // The same for the time in which neither of those two selects a sender. While `is_required`, no
+  // other network encoder can be the first active sender.
+  void set_chosen_encoder(const std::string& host, bool is_required);
   void restore_codec_headers(const CodecHeaders& headers);  // Call it before any input.
   void set_peer_codec_headers(std::vector<CodecHeaders> headers);
   // Those of the active sender, if its keyframes lack them.
@@ -73,6 +76,8 @@ class InputPipeline {
   void process_queue(TimePoint now, NamedSender& named_sender);
   void apply_program_choices();
   [[nodiscard]] bool can_take_over(TimePoint now, const InputSender& standby) const;
+  [[nodiscard]] bool is_excluded_at_start(const std::string& sender_name) const;
+  [[nodiscard]] const std::string& get_target_address() const;
   [[nodiscard]] bool is_switch_due(TimePoint now, const NamedSender& standby);
   void record_standby_resumption(TimePoint now, const InputSender& standby);
   void follow_active_program();
@@ -98,9 +103,12 @@ class InputPipeline {
   bool are_cached_headers_due_ = false;  // Until scanner_ has the active sender's codec_headers.
   std::string preferred_address_;
   std::string default_address_;
+  std::string chosen_host_;
+  bool is_chosen_host_required_ = false;
   TimePoint preferred_start_time_;  // Of the preferred standby's uninterrupted input.
   TimePoint preferred_input_time_ = infinite_past;
   TimePoint standby_resume_time_ = infinite_past;  // After a silence that the active sender shared.
+  TimePoint activation_time_;                      // Of the active sender.
   TimePoint last_active_time_ = infinite_past;
   TimePoint last_random_access_time_ = infinite_past;
   TimePoint next_log_time_ = infinite_past;

@@ -1,5 +1,6 @@
 #include "media/ingest/input_sender.h"
 
+#include <boost/container_hash/hash.hpp>
 #include <utility>
 
 namespace fogrelay::ingest {
@@ -8,6 +9,9 @@ namespace {
 constexpr std::size_t max_queued_size = 8 << 20;
 constexpr std::size_t format_probe_size = 2048;
 constexpr Duration program_timeout = 2s;
+// Two encoders can code a smaller frame alike, for example one that repeats its predecessor.
+constexpr std::size_t min_hashed_frame_size = 512;
+constexpr std::size_t max_frame_hash_count = 128;
 constexpr std::uint8_t mpeg_ts_payload_type = 33;  // RFC 3551.
 
 }  // namespace
@@ -104,7 +108,11 @@ std::optional<CodecHeaders> InputSender::take_codec_headers(TimePoint now) {
   const auto dts = std::exchange(video_dts_, std::nullopt);
   const auto& video = tracker_.get_program().video;
   if (!dts || !video) return std::nullopt;
-  return CodecHeaders{{}, video->codec, header_repeater_.get_parameter_sets(), *dts, now};
+  return CodecHeaders{.codec = video->codec,
+                      .parameter_sets = header_repeater_.get_parameter_sets(),
+                      .dts = *dts,
+                      .time = now,
+                      .frame_hashes = frame_hashes_};
 }
 
 std::uint64_t InputSender::take_invalid_size() {
@@ -135,6 +143,16 @@ void InputSender::discard_first_packets() {
   queue_.pop_front();
 }
 
+void InputSender::record_frame_payload(const containers::TsPacket& packet) {
+  if (packet.is_unit_start) {
+    if (frame_size_ >= min_hashed_frame_size) frame_hashes_.push_back(frame_hash_);
+    if (frame_hashes_.size() > max_frame_hash_count) frame_hashes_.erase(frame_hashes_.begin());
+    frame_hash_ = frame_size_ = 0;
+  }
+  boost::hash_combine(frame_hash_, std::hash<std::string_view>{}(to_string_view(packet.payload)));
+  frame_size_ += packet.payload.size();
+}
+
 void InputSender::record_activity(TimePoint now, const containers::TsPacket& packet) {
   if (now != activity_.packet_time) {
     activity_.previous_packet_time = std::exchange(activity_.packet_time, now);
@@ -151,6 +169,7 @@ void InputSender::record_activity(TimePoint now, const containers::TsPacket& pac
   if (declares_video()) {
     activity_.video_time = now;
     if (const auto dts = containers::read_dts(packet)) video_dts_ = dts;
+    record_frame_payload(packet);
   }
   if (packet.is_unit_start) {
     if (packet.has_random_access_indicator) activity_.keyframe_time = now;

@@ -65,7 +65,7 @@ class InputSender {
 
   std::optional<CodecHeaders> codec_headers;  // From CodecHeaderCache.
   bool is_logged_as_backup = false;           // Since it was last active.
-  bool has_failed = false;                    // Another sender has taken over from it.
+  int failure_count = 0;                      // How often another sender has taken over from it.
 
  private:
   struct RtpStream {
@@ -80,6 +80,7 @@ class InputSender {
 
   [[nodiscard]] bool is_bare_transport_stream(ByteView datagram) const;
   void discard_first_packets();
+  void record_frame_payload(const containers::TsPacket& packet);
   void record_activity(TimePoint now, const containers::TsPacket& packet);
 
   TimePoint start_time_;
@@ -90,6 +91,9 @@ class InputSender {
   HeaderRepeater header_repeater_;
   SenderActivity activity_;
   std::optional<std::int64_t> video_dts_;
+  std::size_t frame_hash_ = 0;  // These two are of the incomplete video frame.
+  std::size_t frame_size_ = 0;
+  std::vector<std::size_t> frame_hashes_;  // See CodecHeaders.
   std::deque<QueuedPackets> queue_;
   std::size_t queued_size_ = 0;
   bool has_whole_frames_ = false;

@@ -179,19 +179,61 @@ TEST_F(SenderSelectionTest, ATestSignalThatHasEndedSelectsNoProgram) {
   EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
 }
 
-TEST_F(SenderSelectionTest, ARenditionDoesNotReturnToADefaultEncoderThatHasFailed) {
+TEST_F(SenderSelectionTest, ARenditionReturnsToItsDefaultEncoderLaterAfterEachFailure) {
   const auto send_both_streams = [&] {
     send_stream("192.0.2.1:1", primary);
     send_stream("192.0.2.2:1", backup);
   };
   pipeline.set_default_encoder("192.0.2.1");
   run_for(2s, send_both_streams);
-  run_for(2s, [&] { send_stream("192.0.2.2:1", backup); });
-  run_for(20s, send_both_streams);
-  const std::vector<EncoderStatus> encoders = pipeline.list_encoders(now);
-  ASSERT_EQ(encoders.size(), 2U);
-  for (const EncoderStatus& encoder : encoders)
-    EXPECT_EQ(encoder.is_active, encoder.get_host() == "192.0.2.2");
+  for (const Duration recovery_duration : {10s, 20s, 40s}) {
+    run_for(2s, [&] { send_stream("192.0.2.2:1", backup); });
+    run_for(recovery_duration, send_both_streams);
+    EXPECT_FALSE(pipeline.list_encoders(now).at(0).is_active);
+    run_for(5s, send_both_streams);
+    EXPECT_TRUE(pipeline.list_encoders(now).at(0).is_active);
+  }
+}
+
+TEST_F(SenderSelectionTest, ASwitchWaitsForTheKeyframeOfALongGop) {
+  pipeline.set_preferred_encoder("192.0.2.2");
+  run_for(9s, [&] {
+    send_stream("192.0.2.1:1", primary);
+    pipeline.add_bytes(
+        now, "192.0.2.2:1",
+        join_bytes({backup.build_tables(), build_frame(backup, containers::h264_predicted_slice)}));
+  });
+  EXPECT_TRUE(pipeline.list_encoders(now).at(0).is_active);
+  Bytes keyframe = backup.build_video(get_pts(), containers::h264_keyframe);
+  ASSERT_NE(keyframe[3] & 0x20, 0);  // The stuffing of a short packet is an adaptation field.
+  keyframe[5] |= 0x40;               // random_access_indicator
+  pipeline.add_bytes(now, "192.0.2.2:1", keyframe);
+  EXPECT_TRUE(pipeline.list_encoders(now).at(1).is_active);
+}
+
+TEST_F(SenderSelectionTest, AnotherAddressGetsCodecHeadersOnlyIfItSendsTheSameFrames) {
+  const Bytes& slice = containers::h264_idr_slice;
+  send_stream("192.0.2.1:1", primary);
+  TsBuilder second_path = primary;
+  const auto send_frame = [&](const std::string& name, TsBuilder& builder, std::uint8_t value) {
+    pipeline.add_bytes(
+        now, name,
+        join_bytes({builder.build_tables(),
+                    builder.build_video(get_pts(), join_bytes({slice, Bytes(900, value)}))}));
+  };
+  run_for(2s, [&] {
+    send_frame("192.0.2.1:1", primary, 1);
+    send_frame("192.0.2.2:1", backup, 2);
+    send_frame("192.0.2.3:1", second_path, 1);
+  });
+  run_for(1s, [&] { send_frame("192.0.2.2:1", backup, 2); });
+  output = {};
+  run_for(1s, [&] { send_frame("192.0.2.2:1", backup, 2); });
+  EXPECT_FALSE(output.bytes.empty());
+  EXPECT_EQ(output.preambles.size(), 0U);
+
+  run_for(2s, [&] { send_frame("192.0.2.3:1", second_path, 1); });
+  EXPECT_GT(output.preambles.size(), 0U);
 }
 
 TEST_F(SenderSelectionTest, ASenderWithoutCodecHeadersGetsOnlyThoseOfItsOwnEncoder) {
@@ -274,6 +316,18 @@ TEST_F(SenderSelectionTest, APauseOfTheReaderOrOfBothSendersKeepsThePrimary) {
   EXPECT_THAT(list_output_pids(), Not(Contains(backup.video_pid)));
 
   run_for(InputPipeline::takeover_timeout, [this] { send_stream("backup", backup); });
+  EXPECT_THAT(list_output_pids(), Contains(backup.video_pid));
+}
+
+TEST_F(SenderSelectionTest, ASenderThatStartsWithItsTablesGetsTimeForItsFirstFrame) {
+  for (int index = 0; index < 5; ++index)
+    pipeline.add_bytes(now, "primary", primary.build_tables());
+  run_for(200ms, [this] { send_stream("backup", backup); });
+  EXPECT_THAT(list_output_pids(), Not(Contains(backup.video_pid)));
+  run_for(200ms, [this] {
+    pipeline.add_bytes(now, "primary", primary.build_tables());
+    send_stream("backup", backup);
+  });
   EXPECT_THAT(list_output_pids(), Contains(backup.video_pid));
 }
 
