@@ -49,6 +49,7 @@ struct OriginPoll {
   std::uint64_t publication_mac = 0;
   std::uint64_t catalog_mac = 0;                // Of the CatalogUpdate with catalog_version.
   std::optional<std::uint64_t> packager_token;  // Without it, the timeline's members are ignored.
+  std::vector<std::uint16_t> input_programs;    // From an edge: the last choice that a status had.
 };
 
 struct EpochStart {

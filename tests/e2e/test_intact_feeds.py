@@ -120,7 +120,10 @@ def test_srt_loses_nothing_at_the_highest_latency(pool, start_cluster, tmp_path)
     assert get_origin_metric(cluster, "ingest_continuity_errors_total") == 0
 
 
-def test_origin_that_restarts_during_an_outage_keeps_its_program(start_cluster, tmp_path):
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_origin_that_restarts_during_an_outage_keeps_its_program(
+    start_cluster, tmp_path, loses_disk
+):
     source_paths = [encode_stream(tmp_path / f"{width}.ts", width=width) for width in (320, 256)]
     path = tmp_path / "multiplex.ts"
     run_command(
@@ -145,7 +148,14 @@ def test_origin_that_restarts_during_an_outage_keeps_its_program(start_cluster, 
     encoder = UdpEncoder(port)
     encoder.send_frames(list_frames()[:25])
     wait_until(lambda: list(cluster.directory.rglob("input_program_0")), "the stored choice")
-    Operator(cluster).restart_server(*cluster.get_members("origin"))
+    (origin,) = cluster.get_members("origin")
+    if loses_disk:
+        encoder.send_frames(list_frames()[25:50])  # The edge polls ten times in that second.
+        cluster.kill_member(origin)
+        shutil.rmtree(next(cluster.directory.rglob("input_program_0")).parent)
+        cluster.restart_member(origin)
+    else:
+        Operator(cluster).restart_server(origin)
     wait_until(lambda: is_active(cluster), "the restarted origin")
     encoder.send_frames(list_frames(omitted_pids={0x100, 0x101})[:50])
     encoder.start_sending(list_frames()[50:])

@@ -155,6 +155,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   [[nodiscard]] std::vector<std::uint16_t> get_peer_programs(TrackId track_id) const override {
+    if (const auto* numbers = find_value(edge_programs_, track_id)) return *numbers;
     std::vector<std::uint16_t> numbers;
     for (const OriginLink& peer : peers_.get_links()) {
       const OriginStatus* status = peer.find_track_status(track_id);
@@ -279,6 +280,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         observe_key(now, track_id, span->key_id);
     }
     for (auto& [track_id, publisher] : publishers_) publisher.resume_key(now);
+    needs_edge_programs_ = !is_replicated() && chunk_count == 0;
     has_lost_disk_ = is_replicated() && chunk_count == 0;
     if (has_lost_disk_) unverified_epoch_ = 0;
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);
@@ -619,6 +621,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (poll.latest_sequence.is_set()) observe_key(now, poll.track_id, poll.key_id);
     observe_publication(now, poll.track_id, poll.latest_sequence);
     if (TrackPublisher* publisher = find_value(publishers_, poll.track_id)) {
+      if (needs_edge_programs_ && !poll.input_programs.empty())
+        edge_programs_.try_emplace(poll.track_id, poll.input_programs);
       if (poll.timeline_cursor) publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
@@ -694,6 +698,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
   std::map<TrackId, std::size_t> ladder_indices_;
   std::map<TrackId, std::vector<std::uint16_t>> input_programs_;
+  std::map<TrackId, std::vector<std::uint16_t>> edge_programs_;  // The first report of each track.
+  bool needs_edge_programs_ = false;  // A lone origin has started with an empty disk.
   std::map<TrackId, Bytes> codec_headers_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;

@@ -91,9 +91,11 @@ class Origin : public Node {
   // Tells the other origins which programs of a multiplex the ingest has chosen for the track.
   virtual void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) = 0;
   // The choice of the leader, if that is another origin and has one. Otherwise, unless this origin
-  // has a choice of its own, that of any other origin.
+  // has a choice of its own, that of any other origin. A lone origin that started with an empty
+  // disk gets the choice that an edge remembers.
   [[nodiscard]] virtual std::vector<std::uint16_t> get_peer_programs(TrackId track_id) const = 0;
-  // Offers the other origins an opaque record of the codec headers that the track's keyframes lack.
+  // Offers the other origins an opaque record of the codec headers that the track's keyframes lack,
+  // and of its encoder.
   virtual void set_codec_headers(TrackId track_id, Bytes record) = 0;
   [[nodiscard]] virtual std::vector<Bytes> list_peer_codec_headers(TrackId track_id) const = 0;
   // The sealed chunk, if it is durable in this origin's log. Valid until the next non-const call.

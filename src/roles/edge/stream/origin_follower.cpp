@@ -114,6 +114,7 @@ void OriginFollower::send_polls(TimePoint now) {
                       .index_requests = {index_.make_request(
                           track_id, requests_all ? SequenceNumber{} : live_position)}};
       poll.publication_mac = proof.mac;
+      poll.input_programs = track.input_programs;
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
     }
@@ -158,6 +159,8 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
   if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
   add_catalog_tracks(now);
+  if (!status.input_programs.empty())
+    tracks_.at(status.track_id).input_programs = status.input_programs;
   listener_.handle_status(now, status);
   if (now - answered_time_ >= answer_timeout) has_caught_up_ = false;
   answered_time_ = std::max(answered_time_, quorum_time);

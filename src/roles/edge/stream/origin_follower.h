@@ -79,6 +79,7 @@ class OriginFollower final : private OriginClientListener {
     Duration latest_age{};
     std::set<SequenceNumber> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
+    std::vector<std::uint16_t> input_programs;  // For an origin that loses its disk.
   };
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override;

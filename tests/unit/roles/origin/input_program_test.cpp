@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -21,6 +22,39 @@ TEST(InputProgramTest, StandbysLearnTheLeadersProgramAndAnOriginWithoutOneLearns
   cluster.run_for(200ms);
   EXPECT_THAT(leader.get_peer_programs(track_id), testing::IsEmpty());
   EXPECT_THAT(standby.get_peer_programs(track_id), testing::ElementsAre(3, 1));
+}
+
+class LostProgramTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.get_host(0).origin->set_input_programs({}, {5});
+    cluster_.run_for(3s);
+  }
+
+  // The new process has chosen program 9 before an edge reaches it.
+  std::vector<std::uint16_t> restart_origin(fakes::DiskState disk_state) {
+    cluster_.kill_origin(0, disk_state);
+    cluster_.start_node(0);
+    cluster_.get_host(0).origin->set_input_programs({}, {9});
+    cluster_.run_for(3s);
+    return cluster_.get_host(0).origin->get_peer_programs({});
+  }
+
+  TestCluster cluster_{{.edge_count = 1}};
+};
+
+TEST_F(LostProgramTest, LoneOriginWithAnEmptyDiskLearnsItsProgramFromAnEdge) {
+  EXPECT_THAT(restart_origin(fakes::DiskState::empty), testing::ElementsAre(5));
+}
+
+TEST_F(LostProgramTest, LoneOriginWithItsDiskIgnoresTheEdges) {
+  EXPECT_THAT(restart_origin(fakes::DiskState::kept), testing::IsEmpty());
+}
+
+TEST_F(LostProgramTest, OpenBugLoneOriginLearnsItsProgramFromARestartedEdge) {
+  cluster_.restart_edge(0);
+  const std::vector<std::uint16_t> numbers = restart_origin(fakes::DiskState::empty);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(numbers, testing::ElementsAre(5)), "numbers");
 }
 
 }  // namespace
