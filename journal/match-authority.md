@@ -29,7 +29,7 @@ A played chunk cannot be withdrawn. The same holds for the key of a leader that 
 | Edges and packagers read `StreamIndex::get_match`. A pending request only stops admissions | `EndRecordWait`, the timing in `MatchTracker`, the packager's timeout |
 | An admitted player needs a signed record, or a signed catalog without its stream | The vote, its timeout of 7 s, `has_plausible_match_end` |
 | A player logs no skip without proof of its match | `release_held_skips`, `expire_hold` |
-| The commands exit with 0 once an origin reports the serial on all tracks | The order "edge, then origins" |
+| The commands exit with 0 once the active origin, or both others, report the serial on all tracks | The order "edge, then origins" |
 | The checker reads the committed spans | `index_evidence.cpp`, `is_break_enforced`, the excuses for an unknown end and for an isolated origin's key |
 
 We departed from the review's design in three places:
@@ -74,6 +74,7 @@ the only true entry, so those cases stay, each with its own count in the checker
 | The thirteen saved schedules with a wrong log, a wrong key or a skip of a delivered chunk | None breaks such a rule, and all but 100121111 moved to `scenarios/random/`. The four untraced ones were not traced singly |
 | Seeds 100127413, 100127455, 100040343 and 100064018, which skipped delivered chunks or logged the wrong track | None does now. The first three were never traced, so a moved trajectory may explain it |
 | Ten runs on real processes: a rollout and a denial in an outage, a silent scheduler, an edge's restart in a break, a failover or a full disk at `end-match`, and a long outage of the origin | Each has an exact log |
+| Over 420 schedules of the class `boundary` from seed 100400000, and over 140 default ones from 102000000 | 100400278 logged a break as skips, [now fixed](bugs/edge-misses-a-whole-match.md). 102000082 needed the spans' hash links. In 102000065, a revoked player skips four delivered chunks, probably because it never got their key; not traced. The other failures concern joins, requests and renditions |
 
 ## Costs
 

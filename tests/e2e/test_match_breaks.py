@@ -65,6 +65,29 @@ def test_commands_succeed_while_one_edge_and_one_scheduler_are_silent(start_clus
             os.kill(pid, signal.SIGCONT)
 
 
+def test_single_standby_confirms_no_match_command(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--origin-count", 3)
+    operator, origins = Operator(cluster), cluster.get_members("origin")
+    operator.send_control("end-match")
+    wait_until(
+        lambda: all(origin.get_metrics().get("origin_track_match_ended") for origin in origins),
+        "the record on all origins",
+    )
+    cluster.kill_member(origins[0])
+    operator.send_control("start-match", "--stream", "main", check=False)
+    for member in [*origins[1:], *cluster.get_members("edge"), *cluster.get_members("scheduler")]:
+        cluster.kill_member(member)
+    cluster.restart_member(origins[0])
+    results = []
+
+    def send_end_match():
+        results.append(operator.send_control("end-match", "--stream", "main", check=False))
+        return "confirmed by 1" in results[-1].stdout or results[-1].returncode == 0
+
+    wait_until(send_end_match, "the standby's answer")
+    assert results[-1].returncode == 1 and "end-match is pending" in results[-1].stderr
+
+
 @pytest.mark.parametrize("action", ["end-match", "start-match"])
 def test_request_is_pending_until_an_origin_commits_it(start_cluster, action):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0)

@@ -53,7 +53,7 @@ def run_simulation(binary: Path, directory: Path, *arguments: str | Path) -> tup
     report_path, trace_directory = directory / "report.json", directory / "trace"
     outputs: list[str | Path] = ["--report", report_path, "--trace", trace_directory]
     with (directory / "bench.log").open("w") as log:
-        command = [binary, "bench", *arguments, "--mode=sim", *outputs]
+        command: list[str | Path] = [binary, "bench", *arguments, "--mode=sim", *outputs]
         subprocess.run(command, stdout=log, stderr=log)
     return report_path, trace_directory
 

@@ -28,12 +28,31 @@ Replies fetch_origin_statuses(const admin::OperatorConfig& config) {
   return admin::fetch_statuses(list_origins(config), admin_request_timeout, is_origin);
 }
 
-// Returns false, and prints the cause, unless an origin reports the record of `request`.
-// `confirmations` are the servers' replies to it.
+// One standby may have missed a boundary, so its committed serial may be an old one.
+bool has_current_serials(const Replies& replies) {
+  std::size_t origin_count = 0;
+  for (const admin::ServerReply& reply : replies) {
+    if (!reply.status || !is_origin(*reply.status)) continue;
+    if (reply.status->is_active || ++origin_count == 2) return true;
+  }
+  return false;
+}
+
+Replies fetch_current_serials(const admin::OperatorConfig& config) {
+  std::size_t origin_count = 0;
+  return admin::fetch_statuses(
+      list_origins(config), admin_request_timeout,
+      [&](const admin::ServerStatus& status) { return status.is_active || ++origin_count >= 2; });
+}
+
+// Returns false, and prints the cause, unless the active origin or two others report the record of
+// `request`. `confirmations` are the servers' replies to it.
 bool wait_for_commit(const admin::OperatorConfig& config, const ControlRequest& request,
                      const Replies& confirmations) {
   const std::string_view action_name = get_action_name(request.action);
+  bool is_current = false;
   const auto read_match = [&](const Replies& replies) {
+    is_current = has_current_serials(replies);
     admin::MatchSummary summary = admin::summarize_matches(replies);
     return summary.has_origin ? std::optional{summary.matches[request.stream_name]} : std::nullopt;
   };
@@ -42,12 +61,13 @@ bool wait_for_commit(const admin::OperatorConfig& config, const ControlRequest& 
       admin::summarize_matches(confirmations).matches[request.stream_name].requested_serial;
   std::optional<admin::MatchStatus> match = read_match(confirmations);
   // An origin that cannot store the request still applies it.
-  if (!match && serial > 0) match = read_match(fetch_origin_statuses(config));
-  while (match && match->committed_serial < serial && posix::get_monotonic_time() < deadline) {
+  if (!match && serial > 0) match = read_match(fetch_current_serials(config));
+  const auto is_committed = [&] { return is_current && match->committed_serial >= serial; };
+  while (match && !is_committed() && posix::get_monotonic_time() < deadline) {
     std::this_thread::sleep_for(commit_poll_interval);
-    match = read_match(fetch_origin_statuses(config));
+    match = read_match(fetch_current_serials(config));
   }
-  if (match && match->committed_serial >= serial) {
+  if (match && is_committed()) {
     if (is_break({.serial = match->committed_serial}) == (request.action == end_match)) return true;
     fmt::print(stderr, "fogrelay: a later control has replaced {}, which is not in force\n",
                action_name);

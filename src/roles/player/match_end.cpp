@@ -3,6 +3,26 @@
 #include "wire/stream_access.h"
 
 namespace fogrelay::player {
+namespace {
+
+// A restore of the servers lowers the serial, so the records of the newest epoch take precedence.
+std::uint32_t find_current_serial(const StreamIndex& index, const Catalog& catalog,
+                                  TrackId track_id, std::uint64_t stream_id) {
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> newest;  // The epoch and the serial.
+  const auto add_track = [&](TrackId id) {
+    const IndexRecord* span = index.get_chain(id).find_newest_record();
+    if (span != nullptr && span->match.stream_id == stream_id)
+      newest = std::max(newest, std::optional{std::pair{span->id.get_epoch(), span->match.serial}});
+  };
+  add_track(track_id);
+  for (const CatalogStream& stream : catalog.streams) {
+    if (derive_stream_id(stream.name) != stream_id) continue;
+    for (const CatalogTrack& track : stream.renditions) add_track(track.id);
+  }
+  return newest ? newest->second : index.get_match(stream_id).serial;
+}
+
+}  // namespace
 
 void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
   const std::optional<MatchId>& match = timeline_.get_log().get_match();
@@ -49,8 +69,11 @@ bool MatchEnd::run_tick(TimePoint now) {
 }
 
 bool MatchEnd::has_signed_end(const MatchId& match) const {
-  if (timeline_.get_log().get_index().get_match(match.stream_id).serial > match.serial) return true;
   const Catalog& catalog = client_.get_catalog();
+  const StreamIndex& index = timeline_.get_log().get_index();
+  if (index.get_match(match.stream_id).serial > match.serial &&
+      find_current_serial(index, catalog, client_.get_track_id(), match.stream_id) > match.serial)
+    return true;
   const auto is_own_stream = [&](const CatalogStream& stream) {
     return derive_stream_id(stream.name) == match.stream_id;
   };

@@ -169,7 +169,8 @@ void PlayerService::release_stripes_of_earlier_match(TimePoint now, const EdgeTr
   const std::optional<MatchId> match = matches_.find_match(track);
   if (!match) return;
   MatchId& served_match = served_matches_.try_emplace(track.id, *match).first->second;
-  if (std::exchange(served_match, *match) == match || is_break(*match)) return;
+  // An edge that has missed a whole match serves that match's last chunks in the next break.
+  if (std::exchange(served_match, *match).get_match() == match->get_match()) return;
   for (const PeerIndex peer : sessions_.list_direct_peers()) {
     if (sessions_.get_session(peer).track == &track) sessions_.release_direct_stripes(now, peer);
   }

@@ -333,6 +333,32 @@ TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
   EXPECT_EQ(count_released_chunks(11s), expected_count);
 }
 
+// The edges' index goes from the first match to the second break in one step.
+TEST_P(MatchEndLogTest, EdgesAreIsolatedUntilTheSecondBreak) {
+  const auto count_released_chunks = [](bool has_outage) {
+    SmallCluster isolated{{}, 80, GetParam(), 2};
+    const TestNode& player = isolated.add_player();
+    isolated.run_for(8s);
+    const TimePoint outage_end_time = isolated.get_time() + (has_outage ? 6200ms : 0ms);
+    for (TestNode* edge : isolated.get_edges()) {
+      edge->filter_datagram = [&](const Address& source, Bytes&) {
+        return source != isolated.get_nodes().front().address ||
+               isolated.get_time() >= outage_end_time;
+      };
+    }
+    isolated.run_for(1s);
+    isolated.advance_match("main", 1);
+    isolated.run_for(4500ms);
+    const int first_match_count = player.played_count;
+    isolated.advance_match("main", 1);
+    isolated.run_for(500ms);
+    isolated.advance_match("main", 1);
+    isolated.run_for(10s);
+    return has_outage ? player.played_count + player.skipped_count : first_match_count;
+  };
+  EXPECT_EQ(count_released_chunks(true), count_released_chunks(false));
+}
+
 class IsolatedMatchBoundaryTest : public testing::Test {
  protected:
   void isolate_edges(Duration duration) {
