@@ -80,15 +80,18 @@ class Views:
         for edge in self.edges:
             os.kill(edge.pid, signal_number)
 
-    def kill_edges(self) -> None:
+    def kill_edges(self) -> Counts:
+        """Returns what the edges had counted."""
         # An edge that is killed between an answer and its write loses that update's counts.
         for player in self.players:
             player.process.send_signal(signal.SIGSTOP)
         time.sleep(0.5)
+        counts = self.sum_metrics("edge_recorded_{}_chunks")
         for edge in self.edges:
             self.cluster.kill_member(edge)
         for player in self.players:
             player.process.send_signal(signal.SIGCONT)
+        return counts
 
     def restart_edges(self, edges: list[Member]) -> None:
         for edge in edges:
@@ -110,15 +113,10 @@ class Views:
         summary = self.operator.get_summary()
         return summary["played_chunks"], summary["skipped_chunks"]
 
-    def sum_metrics(self, name_format: str, subtracted_format: str = "") -> Counts:
+    def sum_metrics(self, name_format: str) -> Counts:
         scrapes = [edge.get_metrics() for edge in self.edges]
         played_count, skipped_count = (
-            sum(
-                int(
-                    values[name_format.format(kind)] - values.get(subtracted_format.format(kind), 0)
-                )
-                for values in scrapes
-            )
+            sum(int(values[name_format.format(kind)]) for values in scrapes)
             for kind in ("played", "skipped")
         )
         return played_count, skipped_count
@@ -165,11 +163,9 @@ def test_all_views_have_the_players_plays_and_skips(views: Views) -> None:
         wait_for_playback(players, 4)
         operator.wait_for_summary(playing=PLAYER_COUNT)
 
-        views.kill_edges()
+        lost_counts = views.kill_edges()  # The counters of Prometheus start at 0 in each process.
         time.sleep(OUTAGE_DURATION_S)
         views.restart_edges(views.edges)
-        # The counters of Prometheus start at 0 in each process.
-        lost_counts = views.sum_metrics("edge_recorded_{}_chunks", "edge_player_{}_chunks_total")
         wait_for_playback(players, 4)
         (dashboard,) = views.cluster.get_members("dashboard")
         operator.restart_server(dashboard)
@@ -212,7 +208,9 @@ def test_all_views_have_the_players_plays_and_skips(views: Views) -> None:
         page.wait_for_count("skips", lambda count: count == cluster_counts[1], "the players' skips")
         rows = page.get_text("incidents").splitlines()
         outage_rows = [row for row in rows if row.startswith("No edge answers (critical)")]
-        assert len(outage_rows) >= 2 and outage_rows[-1].endswith(f"\t{PLAYER_COUNT}"), rows
+        # The newest come first. The dashboard can start before the edges, which is a further one.
+        viewer_counts = [row.rpartition("\t")[2] for row in outage_rows[:2]]
+        assert viewer_counts == [str(PLAYER_COUNT)] * 2, rows
 
     text = operator.config_path.read_text()
     operator.config_path.write_text(text.partition("[[sites]]\nid = 2")[0])
