@@ -76,6 +76,13 @@ the only true entry, so those cases stay, each with its own count in the checker
 | Ten runs on real processes: a rollout and a denial in an outage, a silent scheduler, an edge's restart in a break, a failover or a full disk at `end-match`, and a long outage of the origin | Each has an exact log |
 | Over 420 schedules of the class `boundary` from seed 100400000, and over 140 default ones from 102000000 | 100400278 logged a break as skips, [now fixed](bugs/edge-misses-a-whole-match.md). 102000082 needed the spans' hash links. In 102000065, a revoked player skips four delivered chunks, probably because it never got their key; not traced. The other failures concern joins, requests and renditions |
 
+## Still open
+
+| Bug | Cause |
+|---|---|
+| If all servers lose their state during a match, and the serial decreases, running players miss the next end and log the break as skips. 0.4.0 does the same | Their match covers all lower serials. Ending it at a lower serial of a later epoch needs new rules for the missed ranges too. Restart the players |
+| While one edge lacks the end record, a player of 0.4.0 repeats `ended` during the break | That edge answers "waiting", because it has only the request. Newer players report one `ended` |
+
 ## Costs
 
 - Without a committing leader, no match ends or starts. Viewers see an interruption and keep their leases, and the fleet does not idle.

@@ -8,4 +8,4 @@ Status: fixed. Area: Delivery.
 
 **Fix.** Among the tracks of its stream, the records of the newest epoch decide.
 
-**Test.** A run on real processes only. The suite has no such test yet.
+**Test.** `test_player_plays_on_after_the_servers_have_lost_their_serial`.

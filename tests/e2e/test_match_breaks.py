@@ -1,6 +1,7 @@
 """A match ends where a committed record says, and the commands report that record."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -63,6 +64,21 @@ def test_commands_succeed_while_one_edge_and_one_scheduler_are_silent(start_clus
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def test_player_plays_on_after_the_servers_have_lost_their_serial(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    player = cluster.start_player()
+    wait_for_playback([player], 1)
+    Operator(cluster).send_control("end-match")
+    wait_until(lambda: player.read_events("ended"), "the ended event")
+    for member in cluster.members:
+        cluster.kill_member(member)
+    shutil.rmtree(cluster.directory / "data")
+    for member in cluster.members:
+        cluster.restart_member(member)
+    wait_for_playback([player], 6)
+    assert len(player.read_events("ended")) == 1
 
 
 def test_single_standby_confirms_no_match_command(start_cluster):
