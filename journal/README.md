@@ -761,3 +761,4 @@ model testers and a code review made at that commit.
 - [local-hosts](reports/local-hosts.md): The faults of separate machines, on one machine.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
 - [audit-of-wrong-answers](reports/audit-of-wrong-answers.md): A non-author's audit of the fixes for wrong answers, with its reviews of the checker and the last runs on real processes.
+- [tests-after-0.4.0](reports/tests-after-0.4.0.md): What four testers ran on and after 0.4.0, what held, their leads, and the replaced tests.

@@ -1,0 +1,14 @@
+# A period that an MPD announces early displaces live segments.
+
+Status: open. Area: CMAF.
+
+**Found by** a tester. An MPD with a `SegmentTimeline` adds an advertisement's period 30 s before its start, with all 15 segments of 2 s, which the
+server already has. With 464 kbit/s of media and `--mean-rate-kbps 700`, the origin downloads all of them at once, and discards live segments as a
+backlog. The gateway answers those with status 404. Release 0.4.0 does not have this bug; it came with [the rules of
+evidence](../cmaf-source-evidence.md).
+
+**Cause.** `is_request_due` in `representation_follower.cpp` takes a listed segment for due, whatever its time.
+
+**Suggested fix,** not attempted. Request a listed segment of a future period only shortly before its time.
+
+**Test.** None.

@@ -1,0 +1,14 @@
+# A home gateway counts a device's closed requests toward its limit of 12 responses.
+
+Status: open. Area: CMAF.
+
+**Found by** a tester, on 0.4.0. The gateway's `cdn_url` accepts requests and sends nothing. A device requests a segment from before the join 12 times
+in turn, each with a timeout of 1 s. It then has no connection, but gets status 429 for 8 s, also for stored segments. Three attempts cause no
+refusal.
+
+**Cause.** `DeviceResponder` counts until its destruction, and the HTTP server does not detect that the client of a waiting request has closed the
+connection.
+
+**Suggested fix,** not attempted. Detect the close while a request waits, and destroy its responder.
+
+**Test.** None.

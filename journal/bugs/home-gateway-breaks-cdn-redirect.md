@@ -1,0 +1,13 @@
+# A home gateway forwards a CDN's root-relative redirect without the device's prefix.
+
+Status: open. Area: CMAF.
+
+**Found by** a tester, on 0.4.0. The gateway is outside the rollout, and its `cdn_url` answers `/final/live.mpd` with status 302 and `Location:
+/final/live.mpd?session=1`. The device follows it, gets status 401, and has no video while the gateway waits. `fogrelay play` without `--gateway`
+works.
+
+**Cause.** The path's prefix authorizes a device, and the forwarded `Location` lacks it.
+
+**Suggested fix,** not attempted. Insert the prefix into a root-relative `Location` in `DeviceResponder`.
+
+**Test.** None.
