@@ -141,6 +141,12 @@ bool wait_for_health(const std::vector<admin::AdminEndpoint>& targets, admin::He
     const std::string name = admin::format_endpoint(reply.endpoint);
     if (is_expected(reply)) {
       fmt::print("{} is {}\n", name, admin::get_health_name(expected));
+      if (admin::get_metric_value(reply.status->metrics, "deliveries_lack_copy") > 0) {
+        fmt::print(stderr,
+                   "fogrelay: the next site has not copied all delivery files of {}; you can "
+                   "restart it, but remove it only once `drain` no longer prints this\n",
+                   name);
+      }
     } else {
       fmt::print(stderr, "fogrelay: {} is {} at the timeout, expected {}\n", name,
                  admin::get_health_name(admin::get_health(reply)),

@@ -57,7 +57,24 @@ DeliveryCopier::DeliveryCopier(CopierConfig config, DeliveryStore& store, CopySt
 
 void DeliveryCopier::set_neighbors(std::optional<SiteNeighbors> neighbors) {
   const std::scoped_lock lock{mutex_};
-  if (std::exchange(neighbors_, neighbors) != neighbors) condition_.notify_all();
+  update_copy_time();
+  if (neighbors_ == neighbors) return;
+  if (!neighbors || complete_site_id_ != neighbors->previous_id) complete_site_id_.reset();
+  if (!neighbors_ || !neighbors || neighbors_->next_id != neighbors->next_id)
+    store_.invalidate_copy();
+  neighbors_ = neighbors;
+  condition_.notify_all();
+}
+
+void DeliveryCopier::set_complete_site(std::optional<std::uint32_t> site_id) {
+  const std::scoped_lock lock{mutex_};
+  complete_site_id_ = neighbors_ && site_id == neighbors_->previous_id ? site_id : std::nullopt;
+  update_copy_time();
+}
+
+// A previous site that no longer answers counts as stopped, so its copy stays complete.
+void DeliveryCopier::update_copy_time() {
+  if (complete_site_id_) copy_times_.set_time(*complete_site_id_, posix::get_wall_time() / 1s);
 }
 
 void DeliveryCopier::handle_message(const ControlMessage& message) {
@@ -145,6 +162,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
       return true;
     }
   };
+  copy_times_.write_file();
   std::unique_lock lock{mutex_};
   while (!stop_token.stop_requested()) {
     const std::optional<SiteNeighbors> neighbors = neighbors_;
@@ -172,6 +190,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
       if (!is_copy_failing) copy_time = Clock::now();
       has_copy_failed_ = is_copy_failing && Clock::now() - copy_time >= config_.restore_interval;
       if (is_review_due) {
+        copy_times_.write_file();
         has_adoption_failed = attempt_task("adopt another site's delivery files",
                                            has_adoption_failed, [&] { adopt_files(previous_id); });
       }
@@ -179,6 +198,9 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
     } while (!condition_.wait_for(lock, stop_token, config_.copy_interval, [&] {
       return neighbors_ != neighbors;
     }) && !stop_token.stop_requested());
+    lock.unlock();
+    copy_times_.write_file();
+    lock.lock();
   }
 }
 
@@ -231,11 +253,13 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
                               copies_.make_snapshot(source_id).versions, includes_other_macs);
   };
   const FileVersions newer_files = select_files(true);
+  set_complete_site(std::nullopt);
   std::map<std::string, DayFile> changed_files = previous_snapshot_.changed_files;
   std::erase_if(changed_files,
                 [&](const auto& entry) { return !newer_files.contains(entry.first); });
   copies_.store_checkpoint(source_id, previous_snapshot_.state, std::move(changed_files));
   if (!newer_files.empty()) {
+    if (!select_files(false).empty()) copy_times_.set_time(source_id, 0);
     const FileVersions remaining_files = pull_files(
         stop_token, source_id, source_id, select_files(true),
         [&](const std::string& name, const DayFile& file) {
@@ -248,6 +272,7 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
       return;
   }
   copied_hash_ = previous_document_.content_hash;
+  set_complete_site(source_id);
 }
 
 // The next site then copies them too, so each file is on two machines again.

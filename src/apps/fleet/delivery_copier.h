@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "apps/fleet/copy_store.h"
+#include "apps/fleet/copy_times.h"
 #include "apps/fleet/delivery_store.h"
 #include "wire/messages.h"
 
@@ -46,6 +47,7 @@ class DeliveryCopier {
                  std::optional<SiteNeighbors> neighbors);
 
   // None of these waits for the disk.
+  // Call it every second, even without a change, because it also advances the copy's time.
   void set_neighbors(std::optional<SiteNeighbors> neighbors);
   void handle_message(const ControlMessage& message);
   // True once the next site has answered, and restore_state has got its state, if it has one.
@@ -53,6 +55,7 @@ class DeliveryCopier {
   [[nodiscard]] bool has_restore_failed() const { return has_restore_failed_; }
   // True if the attempts to copy the previous site's files have failed for restore_interval.
   [[nodiscard]] bool has_copy_failed() const { return has_copy_failed_; }
+  [[nodiscard]] const CopyTimes& get_copy_times() const { return copy_times_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -64,6 +67,9 @@ class DeliveryCopier {
   };
   // Returns false if it refuses the file.
   using FileHandler = std::function<bool(const std::string& name, DayFile file)>;
+
+  void set_complete_site(std::optional<std::uint32_t> site_id);
+  void update_copy_time();  // Needs mutex_.
 
   void run_server(const std::stop_token& stop_token);
   void answer_request(const FileRequest& request, Document& document);
@@ -88,6 +94,7 @@ class DeliveryCopier {
   CopierConfig config_;
   DeliveryStore& store_;
   CopyStore& copies_;
+  CopyTimes copy_times_{store_.get_directory()};
   std::atomic<bool> has_restored_state_ = false;
   std::atomic<bool> has_restored_files_ = false;
   std::atomic<bool> has_restore_failed_ = false;
@@ -107,6 +114,8 @@ class DeliveryCopier {
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable_any condition_;
   std::optional<SiteNeighbors> neighbors_;
+  // The previous site, if the copy of the last snapshot that it has sent is complete.
+  std::optional<std::uint32_t> complete_site_id_;
   std::deque<FileRequest> requests_;
   std::uint64_t expected_nonce_ = 0;
   std::optional<FilePage> page_;

@@ -15,6 +15,7 @@ constexpr std::size_t max_paths_size = 32 << 10;  // Of one query.
 // A site adopts the copies of its removed neighbor, and the next site copies them, within this
 // time.
 constexpr std::int64_t adoption_duration_s = 120;
+constexpr std::int64_t clock_tolerance_s = 5;
 
 std::string get_file_match(const std::string& name) {
   const std::string key = std::filesystem::path{name}.stem().stem();
@@ -68,6 +69,10 @@ void DeliveryExport::add_answer(std::uint32_t site_id, const nlohmann::json& ans
   if (excluded_site_ids_.contains(site_id)) return;
   Server server;
   add_totals(server.totals, answer.at("totals"));
+  if (answer.contains("copy_times")) {
+    server.start_time_s = answer["copy_times"].at("start_time_s").get<std::int64_t>();
+    answer["copy_times"].at("times_s").get_to(server.copy_times_s);
+  }
   std::vector<std::pair<std::string, Candidate>> candidates;
   std::map<std::string, std::pair<std::uint32_t, std::string>> damaged_files;
   for (const nlohmann::json& entry : answer.at("files")) {
@@ -155,13 +160,26 @@ std::vector<std::string> DeliveryExport::list_gaps(bool has_receipts) const {
   return gaps;
 }
 
+bool DeliveryExport::lacks_copy(std::uint32_t site_id, const Server& holder,
+                                std::int64_t removal_time_s, const std::string& period) const {
+  // A disk from after the removal has no record of it.
+  if (!holder.start_time_s || *holder.start_time_s > removal_time_s) return false;
+  std::int64_t copy_time_s = 0;
+  for (const auto& [id, server] : servers_) {
+    if (const std::int64_t* time_s = find_value(server.copy_times_s, site_id))
+      copy_time_s = std::max(copy_time_s, *time_s);
+  }
+  return copy_time_s < removal_time_s - clock_tolerance_s &&
+         format_day(copy_time_s * 1s).substr(0, period.size()) <= period;
+}
+
 std::vector<std::string> DeliveryExport::list_lost_sites(
     const std::map<std::uint32_t, std::int64_t>& removal_times_s, const std::string& period) const {
-  std::set<std::uint32_t> accounted_ids = excluded_site_ids_;
+  std::set<std::uint32_t> accounted_ids;
   for (const auto& [name, selected] : selection_) accounted_ids.insert(selected.writer_site_id);
   std::vector<std::string> gaps;
   for (const auto& [site_id, time_s] : removal_times_s) {
-    if (accounted_ids.contains(site_id) || servers_.contains(site_id) ||
+    if (excluded_site_ids_.contains(site_id) || servers_.contains(site_id) ||
         format_day(time_s * 1s) < period)
       continue;
     std::set<std::uint32_t> site_ids;  // At the removal.
@@ -171,7 +189,16 @@ std::vector<std::string> DeliveryExport::list_lost_sites(
     }
     const auto next = site_ids.upper_bound(site_id);
     const std::uint32_t holder_id = next != site_ids.end() ? *next : *site_ids.begin();
-    if (servers_.contains(holder_id) ||
+    if (const Server* holder = find_value(servers_, holder_id)) {
+      if (lacks_copy(site_id, *holder, time_s, period)) {
+        gaps.push_back(
+            fmt::format("site {} was removed while site {} had no confirmed copy of all "
+                        "its files; add it again, and drain it",
+                        site_id, holder_id));
+      }
+      continue;
+    }
+    if (accounted_ids.contains(site_id) ||
         removal_times_s.at(holder_id) > time_s + adoption_duration_s)
       continue;
     gaps.push_back(

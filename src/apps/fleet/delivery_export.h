@@ -23,7 +23,8 @@ class DeliveryExport {
   explicit DeliveryExport(std::set<std::uint32_t> excluded_site_ids = {})
       : excluded_site_ids_(std::move(excluded_site_ids)) {}
 
-  // `answer` is that of answer_delivery_query. Throws std::exception, with no effect, if it is not.
+  // `answer` is that of answer_delivery_query, optionally with "copy_times" from CopyTimes. Throws
+  // std::exception, with no effect, if it is not.
   void add_answer(std::uint32_t site_id, const nlohmann::json& answer);
   // Returns the answer of the site's server to the same query with these "paths", or nullopt.
   using PathReader =
@@ -32,8 +33,9 @@ class DeliveryExport {
   // One sentence for each file whose bytes the sum lacks, in whole or in part. If the files are
   // those of schedulers, it `has_receipts`, and also lists each file whose bytes may count twice.
   [[nodiscard]] std::vector<std::string> list_gaps(bool has_receipts = true) const;
-  // One sentence for each site that was removed in or after `period`, together with the holder of
-  // its copy, and of which no answer has a file. The times are seconds since the Unix epoch.
+  // One sentence for each site that was removed in or after `period`, either without a complete
+  // copy of that period, or together with the holder of its copy if no answer has a file of it.
+  // The times are seconds since the Unix epoch.
   [[nodiscard]] std::vector<std::string> list_lost_sites(
       const std::map<std::uint32_t, std::int64_t>& removal_times_s,
       const std::string& period) const;
@@ -48,8 +50,14 @@ class DeliveryExport {
   };
   struct Server {
     std::set<std::string> own_paths;
-    DeliveryTotals totals;  // Of own_paths.
+    DeliveryTotals totals;                     // Of own_paths.
+    std::optional<std::int64_t> start_time_s;  // These two are those of CopyTimes.
+    std::map<std::uint32_t, std::int64_t> copy_times_s;
   };
+
+  // True if the site's last files of `period` may have had no copy at its removal.
+  [[nodiscard]] bool lacks_copy(std::uint32_t site_id, const Server& holder,
+                                std::int64_t removal_time_s, const std::string& period) const;
 
   std::set<std::uint32_t> excluded_site_ids_;
   std::map<std::uint32_t, Server> servers_;

@@ -195,6 +195,7 @@ bool DeliveryStore::import_file(const std::string& name, DayFile file) {
   write_identity();
   file.mac = compute_file_mac(key_, name, file);
   directory_.write_file(name, file);
+  invalidate_copy();
   return true;
 }
 

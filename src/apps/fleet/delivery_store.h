@@ -56,6 +56,8 @@ class DeliveryStore {
   void close_files();
   // True if all files are closed, and the next site has them.
   [[nodiscard]] bool is_copied() const { return !has_open_files_ && copied_revision_ == revision_; }
+  // Makes is_copied false until the next site has confirmed a later offer.
+  void invalidate_copy() { ++revision_; }
   // True while some bytes are only in memory because the last write has failed.
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
 
@@ -106,7 +108,8 @@ class DeliveryStore {
   std::atomic<bool> is_new_ = true;
   std::atomic<bool> has_write_failed_ = false;
   std::atomic<bool> has_open_files_ = false;
-  std::atomic<std::uint64_t> revision_ = 0;  // Increases with each change of files_.
+  // Increases with each change of a file. The first one stands for the files of earlier processes.
+  std::atomic<std::uint64_t> revision_ = 1;
   std::atomic<std::uint64_t> copied_revision_ = 0;
 
   std::mutex pending_mutex_;

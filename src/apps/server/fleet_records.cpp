@@ -73,8 +73,9 @@ FleetRecords::FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop)
     documents_[is_by_match ? "/match_deliveries" : "/deliveries"] =
         [this, &loop, is_by_match](const std::map<std::string, std::string>& query) {
           loop.call([this](TimePoint) { collect_deliveries_(); });
-          return fleet::dump_json(
-              fleet::answer_delivery_query(store_, copies_, query, is_by_match));
+          nlohmann::json answer = fleet::answer_delivery_query(store_, copies_, query, is_by_match);
+          answer["copy_times"] = copier_->get_copy_times().format_times();
+          return fleet::dump_json(answer);
         };
   }
 }
@@ -91,6 +92,9 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
                                           target.collect_role_status](admin::ServerStatus& status) {
     collect_others(status);
     status.is_drained = review_drain(status.is_drained);
+    status.set_flag("deliveries_lack_copy",
+                    "1 if the server is drained, and the next site lacks some of its files.",
+                    status.is_drained && !store_.is_copied());
   };
 }
 

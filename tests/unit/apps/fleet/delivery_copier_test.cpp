@@ -197,6 +197,29 @@ TEST_F(DeliveryCopierTest, EmptyDiskGetsTheCheckpointAndDoesNotReplaceItsCopy) {
   EXPECT_EQ(export_bytes(), 8);
 }
 
+TEST_F(DeliveryCopierTest, FilesOfAnEarlierProcessCountAsCopiedOnlyOnceTheNextSiteHasThem) {
+  const auto get_copy_time_s = [&] {
+    const std::map<std::uint32_t, std::int64_t> times_s =
+        sites[1]->copier.get_copy_times().format_times()["times_s"];
+    return times_s.contains(0) ? times_s.at(0) : -1;
+  };
+  write_file(own_path, make_content(5));
+  drops_file_requests = true;
+  start_sites();
+  ASSERT_TRUE(wait_until([&] { return get_copy_time_s() == 0; }));
+  EXPECT_FALSE(sites[0]->store.is_copied());
+  drops_file_requests = false;
+  ASSERT_TRUE(wait_until([&] { return sites[0]->store.is_copied() && get_copy_time_s() > 0; }));
+  EXPECT_TRUE(has_content(copy_path, make_content(5)));
+
+  sites[0]->copier.set_neighbors(SiteNeighbors{2, 2});
+  EXPECT_FALSE(sites[0]->store.is_copied());
+  stop_site(0);
+  stop_site(1);
+  start_site(1);
+  EXPECT_GT(get_copy_time_s(), 0);
+}
+
 TEST_F(DeliveryCopierTest, RemovedSiteKeepsItsCreditAlsoIfTheNextSiteLosesItsDisk) {
   start_sites();
   add_credit(0, 7);

@@ -25,5 +25,28 @@ TEST(DeliveryExportTest, NamesARemovedSiteOnlyIfItsCopyHasLeftWithIt) {
   EXPECT_THAT(files.list_lost_sites({{7, time_s}, {8, time_s}}, "1970-02"), IsEmpty());
 }
 
+TEST(DeliveryExportTest, NamesARemovedSiteWhoseCopyWasIncompleteInThePeriod) {
+  constexpr std::int64_t day_s = 86'400;
+  constexpr std::int64_t time_s = 40 * day_s + 100;  // On 1970-02-10.
+  const auto list_gaps = [&](std::int64_t start_time_s,
+                             const std::map<std::uint32_t, std::int64_t>& copy_times_s,
+                             const std::string& period) {
+    DeliveryExport files;
+    files.add_answer(2,
+                     {{"files", nlohmann::json::array()},
+                      {"totals", format_totals({})},
+                      {"copy_times", {{"start_time_s", start_time_s}, {"times_s", copy_times_s}}}});
+    return files.list_lost_sites({{1, time_s}}, period);
+  };
+  const auto is_named = ElementsAre(StartsWith("site 1 was removed while site 2 had no confirmed"));
+  EXPECT_THAT(list_gaps(1, {{1, time_s - 1}}, "1970-02"), IsEmpty());
+  EXPECT_THAT(list_gaps(1, {{1, time_s - 30}}, "1970-02"), is_named);
+  EXPECT_THAT(list_gaps(1, {{1, time_s - day_s}}, "1970-02-09"), is_named);
+  EXPECT_THAT(list_gaps(1, {{1, time_s - day_s}}, "1970-02-08"), IsEmpty());
+  EXPECT_THAT(list_gaps(1, {{1, time_s - day_s}}, "1970-02-11"), IsEmpty());
+  EXPECT_THAT(list_gaps(1, {}, "1970-01"), is_named);
+  EXPECT_THAT(list_gaps(time_s + 60, {}, "1970-01"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fogrelay::fleet
