@@ -6,6 +6,7 @@
 
 #include "apps/server/periodic_thread.h"
 #include "base/map_lookup.h"
+#include "media/playback/cdn_fallback.h"
 #include "transport/playback_counts.h"
 
 namespace fogrelay::server {
@@ -83,7 +84,11 @@ ViewerService::ViewerService(EdgeFile& file, posix::EventLoop& loop)
     : loop_(loop),
       prefix_file_(std::move(file.prefixes)),
       prefix_table_(prefix_file_ ? prefix_file_->get_table() : nullptr),
-      meter_(std::bind_front(&ViewerService::find_isp, this)),
+      meter_(
+          std::bind_front(&ViewerService::find_isp, this),
+          [settings = file.config.cluster->settings](const std::string& stream_name) {
+            return !playback::create_cdn_fallback(settings, stream_name, 0).playlist_urls.empty();
+          }),
       interval_start_s_(get_interval_start_s()),
       flush_limit_(1 / to_seconds(flush_interval), max_flush_burst_count),
       directory_(file.host.state_directory / "viewers"),
@@ -107,6 +112,8 @@ ViewerService::ViewerService(EdgeFile& file, posix::EventLoop& loop)
     interval_start_s_ = start_time_s;
     log_.end_interval();
   });
+  // Without the state, the edge's other files would make a new disk look like one of 0.4.0.
+  sync_files(/*is_stopping=*/false);
   write_thread_ = std::jthread{[this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       write_log();

@@ -86,9 +86,13 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
   const bool is_outdated =
       sample.is_stale && player->state == ViewerState::gone && player->has_started;
   player->sample_time = now;
-  if (!update.is_leaving)
+  if (!update.is_leaving) {
+    // A player of 0.4.0 does not report its CDN, and a rollout presumes one.
     player->has_cdn =
-        !sample.status.overflow_url.empty() || (update.report && update.report->has_cdn);
+        !sample.status.overflow_url.empty() ||
+        (update.report ? update.report->has_cdn : sample.is_outside_rollout) ||
+        (!sample.status.is_admitted && has_playlist_ && has_playlist_(update.stream_name));
+  }
   add_counts(now, sample, *player);
   if (!is_admission_confirmed(sample) || !update.is_home ||
       std::exchange(player->played_total, update.totals.played_count) != update.totals.played_count)

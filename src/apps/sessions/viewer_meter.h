@@ -41,9 +41,12 @@ class ViewerMeter {
   static constexpr std::size_t max_isp_count = 64;
   static constexpr std::string_view other_isps_name = "(other)";
   using IspLookup = std::function<std::string_view(const Address& address)>;
+  // True if the settings name a CDN playlist for this PlayerUpdate::stream_name.
+  using PlaylistLookup = std::function<bool(const std::string& stream_name)>;
 
   // `find_isp` returns an empty name for an unknown address.
-  explicit ViewerMeter(IspLookup find_isp) : find_isp_(std::move(find_isp)) {}
+  explicit ViewerMeter(IspLookup find_isp, PlaylistLookup has_playlist = {})
+      : find_isp_(std::move(find_isp)), has_playlist_(std::move(has_playlist)) {}
 
   void add_sample(TimePoint now, const edge::PlayerSample& sample);
   // Call every viewer_expiry_interval. It takes time in proportion to the number of players.
@@ -96,6 +99,7 @@ class ViewerMeter {
   static void add_time(TimePoint now, Player& player);
 
   IspLookup find_isp_;
+  PlaylistLookup has_playlist_;  // Optional.
   std::set<std::string, std::less<>> isp_names_;
   std::map<ViewerGroup, GroupFigures> groups_;
   std::map<std::string, TimePoint, std::less<>> match_start_times_;  // By stream.

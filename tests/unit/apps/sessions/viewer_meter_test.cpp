@@ -36,7 +36,8 @@ class ViewerMeterTest : public testing::Test {
   bool is_outside_rollout = false;
   bool is_stale = false;
   std::string isp_name = "north";
-  ViewerMeter meter{[this](const Address&) { return std::string_view{isp_name}; }};
+  ViewerMeter meter{[this](const Address&) { return std::string_view{isp_name}; },
+                    [](const std::string& name) { return name == "with-playlist"; }};
   std::uint64_t viewer_id = 1;
   Transport transport = Transport::udp;
   PlayerUpdate update{.is_home = true, .fog_stripe_count = 15, .session_age = 1ms};
@@ -185,6 +186,19 @@ TEST_F(ViewerMeterTest, AViewerOutsideTheRolloutWaitsUnlessItHasACdn) {
   EXPECT_EQ(figures.get_viewer_count(waiting), 0);
   EXPECT_EQ(figures.get_viewer_count(on_cdn), 1);
   EXPECT_EQ(nlohmann::json(figures.totals), R"({"waiting_ms": 2000, "cdn_ms": 3000})"_json);
+}
+
+TEST_F(ViewerMeterTest, AViewerOutsideTheRolloutWithAPlaylistOrWithoutAReportIsOnTheCdn) {
+  status = {};
+  is_outside_rollout = true;
+  add_sample(10s);
+  viewer_id = 2;
+  update.report = {.presence = ViewerPresence::counted};
+  update.stream_name = "with-playlist";
+  add_sample(10s);
+  const GroupFigures& figures = get_figures(11s);
+  EXPECT_EQ(figures.get_viewer_count(waiting), 0);
+  EXPECT_EQ(figures.get_viewer_count(on_cdn), 2);
 }
 
 TEST_F(ViewerMeterTest, AWaitBeginsNoEarlierThanTheMatch) {
