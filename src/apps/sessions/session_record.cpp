@@ -111,9 +111,12 @@ std::vector<std::string> list_causes(const SessionRecord& record) {
   return causes;
 }
 
-// Sets the bits from age_shift on, if `update` tells when its session began.
-void add_session_age(SessionRecord& record, const PlayerUpdate& update, std::uint8_t second) {
-  const Duration age = update.report ? update.report->session_age_s * 1s : update.session_age;
+// Sets the bits from age_shift on, if `sample` tells when its totals began.
+// PlayerUpdate::session_age does not, because it restarts with each lease. The age in a stale
+// update is too low.
+void add_session_age(SessionRecord& record, const edge::PlayerSample& sample, std::uint8_t second) {
+  if (!sample.update.report || sample.is_stale) return;
+  const Duration age = sample.update.report->session_age_s * 1s;
   if (age <= 0us || age > max_age_code * 1min) return;
   // The age is rounded up, and `second` down.
   const std::int64_t code = 1 + (age - 1s - second * 1s + 59s) / 1min;
@@ -167,7 +170,7 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
   for (std::size_t index = 0; index < conditions.size() && !sample.is_refused; ++index) {
     record.condition_mask |= conditions[index] ? 1 << index : 0;
   }
-  add_session_age(record, update, second);
+  add_session_age(record, sample, second);
   const ChunkTotals counts = advance_totals(record.totals, split_totals(update.totals));
   if (counts != ChunkTotals{counts.front()}) {
     if (!has_skips(record)) record.first_skip_second = second;

@@ -52,9 +52,10 @@ class SessionStoreTest : public testing::Test {
 };
 
 TEST_F(SessionStoreTest, ASessionThatBeganInTheRangeHasTheCountsOfItsLostFirstRecord) {
-  record_update(50s, 1, {.played_count = 60, .skipped_count = 16, .session_age = 10s});
+  record_update(50s, 1,
+                {.played_count = 60, .skipped_count = 16, .report = {{.session_age_s = 10}}});
   store.emplace(directory, StoreLimits{});
-  record_update(70s, 1, {.played_count = 5, .session_age = 30s});
+  record_update(70s, 1, {.played_count = 5, .report = {{.session_age_s = 30}}});
   nlohmann::json records = find_records(1);
   nlohmann::json later_records = records;
   merge_counts(records, first_minute);
@@ -62,6 +63,24 @@ TEST_F(SessionStoreTest, ASessionThatBeganInTheRangeHasTheCountsOfItsLostFirstRe
   EXPECT_EQ(records.at(0)["skipped"]["deadline"], 16);
   merge_counts(later_records, first_minute + 1);
   EXPECT_EQ(later_records.at(0)["played"], 5);
+}
+
+TEST_F(SessionStoreTest, ANewLeaseOrAStaleUpdateAddsNoCountsFromBeforeTheRange) {
+  const PlayerUpdate update_without_report{
+      .is_home = true, .played_count = 5, .session_age = 2s, .totals = {.played_count = 300}};
+  PlayerUpdate stale_update = update_without_report;
+  stale_update.report = {.session_age_s = 20};
+  const EdgeStatus status{.is_admitted = true};
+  store->record_sample(start_time + 40s,
+                       {.viewer_id = 1, .update = update_without_report, .status = status});
+  store->record_sample(
+      start_time + 40s,
+      {.viewer_id = 2, .update = stale_update, .status = status, .is_stale = true});
+  for (const std::uint64_t viewer_id : {1, 2}) {
+    nlohmann::json records = find_records(viewer_id);
+    merge_counts(records, first_minute);
+    EXPECT_EQ(records.at(0)["played"], 5) << "viewer " << viewer_id;
+  }
 }
 
 TEST_F(SessionStoreTest, ACrashKeepsTheCurrentMinuteAndNoWriteRepeatsARecord) {
