@@ -66,11 +66,13 @@ StoredViewerState read_viewer_state(const std::filesystem::path& directory, std:
   } catch (const std::exception& error) {
     spdlog::warn("{} is invalid, and is replaced: {}", path.string(), error.what());
   }
-  // Releases up to 0.4.0 wrote records, and no state.
-  std::error_code error_code;
-  const bool has_records =
-      std::filesystem::exists(directory.parent_path() / "sessions", error_code);
-  return {.coverage = {.start_time_s = has_records ? 0 : time_s}};
+  // Releases up to 0.4.0 wrote no state. An edge without any viewer has only the second file.
+  const bool is_older =
+      std::ranges::any_of(std::array{"sessions", "default-stream"}, [&](const char* name) {
+        std::error_code error_code;
+        return std::filesystem::exists(directory.parent_path() / name, error_code);
+      });
+  return {.coverage = {.start_time_s = is_older ? 0 : time_s}};
 }
 
 void write_viewer_state(const std::filesystem::path& directory, const StoredViewerState& state,
