@@ -38,8 +38,13 @@ void count_viewers(std::vector<TrackSummary>& tracks, const ServerStatus& status
   if (status.name.role != Role::edge) return;
   for (TrackSummary& summary : tracks) {
     const auto track = std::ranges::find(status.tracks, summary.id, &TrackStatus::id);
-    const double player_count =
-        track == status.tracks.end() ? 0 : get_metric_value(track->metrics, "edge_track_viewers");
+    double player_count = 0;
+    if (track != status.tracks.end()) {
+      // An edge of 0.4.0 has only the second metric.
+      const bool has_viewers = track->metrics.contains("edge_track_viewers");
+      player_count = get_metric_value(track->metrics,
+                                      has_viewers ? "edge_track_viewers" : "edge_track_players");
+    }
     summary.viewer_count = summary.viewer_count.value_or(0) + player_count;
   }
 }
