@@ -30,7 +30,8 @@ Each update has the sum that this edge has accepted, and the open offer. The edg
 lost, repeated or reordered update changes nothing. An offer goes only to an edge that has answered within 4 s, so an outage's skips
 wait in the player. If only the answers are lost, the withdrawal still arrives. An edge that has been paused ignores the offers in its
 socket, and counts them when the next update shows them as accepted. An edge remembers an open offer for 10 minutes, in case its
-answer was lost. [Little remains](bugs/last-update-counts-in-doubt.md). The counters for Prometheus must not fall, so they are the highest value so far.
+answer was lost. [Little remains](bugs/last-update-counts-in-doubt.md). The counters for Prometheus must not fall, so they are the highest value so far,
+and [that of skips waits for the confirmation](bugs/skip-counter-keeps-withdrawn-offer.md).
 
 The reporter outlives sessions, so skips that are logged after a match's end are offered in the break. The increases stay in the
 update: they tell the overload detector who skips now, and players of 0.4.0 have nothing else.

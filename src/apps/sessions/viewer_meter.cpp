@@ -78,6 +78,7 @@ void ViewerMeter::add_sample(TimePoint now, const edge::PlayerSample& sample) {
   if (const ClientKind client = get_client_kind(sample);
       update.is_home && (!player->has_stream_name || client != player->client)) {
     set_state(*player, ViewerState::gone);
+    set_offered_skip_count(*player, 0);
     player->client = client;
     player->has_stream_name = !sample.stream_name.empty();
     player->group = &find_group(sample, client);
@@ -192,7 +193,10 @@ void ViewerMeter::advance_time(TimePoint now) {
   boost::unordered::erase_if(players_, [&](auto& entry) {
     Player& player = entry.second;
     add_time(now, player);
-    if (now - player.sample_time > viewer_silence_timeout) set_state(player, ViewerState::gone);
+    if (now - player.sample_time > viewer_silence_timeout) {
+      set_state(player, ViewerState::gone);
+      set_offered_skip_count(player, 0);
+    }
     if (now - player.sample_time <= entry_timeout) return false;
     player.has_started = false;
     player.request_time = now;
@@ -204,11 +208,12 @@ ViewerGroupTotals ViewerMeter::take_increases() {
   ViewerGroupTotals increases;
   for (auto& [group, figures] : groups_) {
     std::optional<ViewerTotals> increase = std::exchange(figures.increase, std::nullopt);
-    if (!increase || *increase == ViewerTotals{}) continue;
-    figures.totals.add_totals(*increase);
+    if (increase) figures.totals.add_totals(*increase);
     figures.max_played_count = std::max(figures.max_played_count, figures.totals.played_count);
-    figures.max_skipped_count = std::max(figures.max_skipped_count, figures.totals.skipped_count);
-    increases.emplace_hint(increases.end(), group, std::move(*increase));
+    figures.max_skipped_count = std::max(figures.max_skipped_count,
+                                         figures.totals.skipped_count - figures.offered_skip_count);
+    if (increase && *increase != ViewerTotals{})
+      increases.emplace_hint(increases.end(), group, std::move(*increase));
   }
   return increases;
 }
@@ -242,6 +247,15 @@ void ViewerMeter::add_counts(TimePoint now, const edge::PlayerSample& sample, Pl
   ViewerTotals& totals = get_increase(*player.group);
   totals.played_count += count_member(&ViewerCounts::played_count, max_chunk_count);
   totals.skipped_count += count_member(&ViewerCounts::skipped_count, max_chunk_count);
+  if (player.has_open_offer) {
+    const std::uint32_t accepted_count =
+        std::max(update.report->accepted.skipped_count, player.base.skipped_count) -
+        player.base.skipped_count;
+    set_offered_skip_count(player, player.counted.skipped_count -
+                                       std::min(player.counted.skipped_count, accepted_count));
+  } else {
+    set_offered_skip_count(player, 0);
+  }
   totals.skipping_count += count_member(&ViewerCounts::first_skip_count, 2);
   (player.has_cdn ? totals.cdn_absence_ms : totals.absence_ms) +=
       count_member(&ViewerCounts::absence_ms, 1000 * to_seconds(duration));
@@ -259,6 +273,11 @@ void ViewerMeter::add_counts(TimePoint now, const edge::PlayerSample& sample, Pl
   } else if (update.max_delay > 0us) {
     totals.delays.add_duration(update.max_delay, new_count);
   }
+}
+
+void ViewerMeter::set_offered_skip_count(Player& player, std::uint32_t count) {
+  player.group->offered_skip_count +=
+      std::int64_t{count} - std::exchange(player.offered_skip_count, count);
 }
 
 void ViewerMeter::add_time(TimePoint now, Player& player) {

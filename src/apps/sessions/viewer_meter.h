@@ -25,7 +25,9 @@ struct GroupFigures {
   ViewerTotals totals;
   // The highest values that the counts of `totals` have had, for counters that must not fall.
   std::int64_t max_played_count = 0;
-  std::int64_t max_skipped_count = 0;
+  std::int64_t max_skipped_count = 0;  // Without offered_skip_count.
+  // The skips in `totals` that players may still withdraw. No later skips might make that up.
+  std::int64_t offered_skip_count = 0;
   std::array<std::uint32_t, 7> viewer_counts{};  // By ViewerState.
   TimePoint chunk_time = infinite_past;  // When the newest chunk named to it reached the origin.
   std::optional<ViewerTotals> increase;  // Since the last ViewerMeter::take_increases.
@@ -76,6 +78,7 @@ class ViewerMeter {
     ViewerCounts reported;    // What it wants this edge to count.
     ViewerCounts counted;     // The part of that above `base` which its time allows.
     std::uint32_t played_total = 0;
+    std::uint32_t offered_skip_count = 0;  // Its share of that of `group`.
     std::uint32_t delay_count = 0;  // The plays of `reported` whose delays are in the totals.
     std::uint32_t rate_kbps = 0;
     std::uint8_t fog_stripe_count = 0;
@@ -96,6 +99,7 @@ class ViewerMeter {
                                               const Player& player);
   void set_state(Player& player, ViewerState state);
   static void add_counts(TimePoint now, const edge::PlayerSample& sample, Player& player);
+  static void set_offered_skip_count(Player& player, std::uint32_t count);
   static void add_time(TimePoint now, Player& player);
 
   IspLookup find_isp_;

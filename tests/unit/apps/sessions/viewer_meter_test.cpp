@@ -137,6 +137,19 @@ TEST_F(ViewerMeterTest, AWithdrawnOfferLeavesTheTotalsButLowersNoCounter) {
   EXPECT_EQ(get_figures(12s).max_played_count, 40);
 }
 
+TEST_F(ViewerMeterTest, TheSkipCounterRisesOnlyWhenAnOfferCannotBeWithdrawn) {
+  update.report = {.offered = {.skipped_count = 90}, .playing_age_s = 60};
+  add_sample(10s);
+  EXPECT_EQ(get_figures(10s).max_skipped_count, 0);
+  update.report->offered = {.skipped_count = 5};
+  add_sample(11s);
+  update.report->accepted = std::exchange(update.report->offered, {.skipped_count = 2});
+  add_sample(12s);
+  EXPECT_EQ(get_figures(12s).max_skipped_count, 5);
+  meter.advance_time(TimePoint{17s});  // The player is silent.
+  EXPECT_EQ(get_figures(17s).max_skipped_count, 7);
+}
+
 TEST_F(ViewerMeterTest, AModifiedPlayerCannotWithdrawWhatThisProcessHasNotCounted) {
   update.report = {.accepted = {.skipped_count = 5000}, .playing_age_s = 3600};
   add_sample(10s);
