@@ -12,4 +12,7 @@ evidence](../cmaf-source-evidence.md).
 **Suggested fix,** not attempted. Take a change of only these times for a restart if the manifest or a segment confirms it. A restarted packager with
 equal settings may change nothing else in this file.
 
+**Why it is not simply ignored.** The timestamp is the only difference between two runs of shaka-packager with one configuration. Without it, a
+segment of the new run could be sent under the old MPD.
+
 **Test.** `test_rewritten_movie_header_keeps_the_segments[creation_time]` is expected to fail.

@@ -1,4 +1,4 @@
-"""Each test here is expected to fail. journal/bugs/ describes the bugs."""
+"""Sources that change while they run. journal/bugs/ describes the expected failures."""
 
 import email.utils
 import random
@@ -119,7 +119,7 @@ def mark_open_bug(file_name: str) -> pytest.MarkDecorator:
 @pytest.mark.parametrize(
     "field",
     [
-        pytest.param("duration", marks=mark_open_bug("shaka-end-discards-last-segments.md")),
+        "duration",
         pytest.param("creation_time", marks=mark_open_bug("cached-timestamp-restarts-source.md")),
     ],
 )
@@ -133,7 +133,6 @@ def test_rewritten_movie_header_keeps_the_segments(source, start_cluster, field:
         raise OpenBugError(f"the gateway discarded segment {number} after a change of {field}")
 
 
-@mark_open_bug("changed-playlist-query-is-ignored.md")
 def test_origin_follows_a_playlist_to_its_new_query(source, start_cluster) -> None:
     gateway = Gateway(start_cluster("--input", source.url + MULTIVARIANT_PATH, *SMALL_CLUSTER))
     wait_for_recent_segment(source, gateway)

@@ -119,6 +119,11 @@ bool DashFollower::check_version(const Mpd& mpd) {
                              end->video->expand_template(end->video->media_template, end->segment));
   }
   regression_check_.handle_older_manifest(manifest);
+  // Without a timeline, the newest version stays valid, and the older one may never change.
+  if (!has_timeline_ && !has_other_start) {
+    context_.multiplexer.set_expiry_time(context_.manifest_url.get_path(),
+                                         context_.get_expiry_time(get_reload_interval()));
+  }
   return false;
 }
 

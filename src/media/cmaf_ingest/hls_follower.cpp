@@ -33,9 +33,10 @@ void remove_external_playlists(SourceContext& context, MultivariantPlaylist& pla
 
 void HlsFollower::handle_manifest(const std::string& new_text) {
   // A source may start a session for each request. The first one is kept while it is valid.
-  const bool keeps_session =
-      remove_queries(new_text) == remove_queries(text_) &&
-      std::ranges::none_of(followers_, [](const auto& entry) { return entry.second.is_refused(); });
+  const bool keeps_session = remove_queries(new_text) == remove_queries(text_) &&
+                             std::ranges::none_of(followers_, [](const auto& entry) {
+                               return entry.second.is_session_invalid();
+                             });
   const std::string text = keeps_session ? text_ : new_text;
   MultivariantPlaylist playlist = parse_multivariant_playlist(text);
   remove_external_playlists(context_, playlist);

@@ -1,5 +1,7 @@
 #include "media/cmaf_ingest/initialization_follower.h"
 
+#include "media/cmaf_ingest/initialization_segment.h"
+
 namespace fogrelay::cmaf_ingest {
 namespace {
 
@@ -70,7 +72,9 @@ void InitializationFollower::handle_response() {
                                  response.error.empty() ? "the file is empty" : response.error);
   }
   const std::string* previous = context_.multiplexer.find_document(name_);
-  if (previous != nullptr && *previous != content &&
+  const bool is_finalized = previous != nullptr && content.size() >= previous->size() &&
+                            is_finalized_prefix(*previous, content);
+  if (previous != nullptr && *previous != content && !is_finalized &&
       (context_.now - version_time_ > max_timestamp_lifetime ||
        erase_timestamps(*previous) != erase_timestamps(content))) {
     context_.has_restarted = true;

@@ -71,8 +71,11 @@ void PlaylistFollower::align_sequence(const PlaylistFollower& reference) {
       reference.playlist_->get_version().sequence - playlist_->get_version().sequence;
 }
 
-bool PlaylistFollower::is_refused() const {
-  return context_.now - response_time_ > refusal_timeout;
+bool PlaylistFollower::is_session_invalid() const {
+  if (context_.now - response_time_ > refusal_timeout) return true;
+  if (is_subtitles_ || (playlist_ && playlist_->has_ended)) return false;
+  const Duration duration = playlist_ ? playlist_->target_duration : Duration{};
+  return context_.now - version_time_ > refusal_timeout + (2 * duration);
 }
 
 void PlaylistFollower::reload_playlist() {

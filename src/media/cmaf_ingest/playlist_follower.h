@@ -25,8 +25,9 @@ class PlaylistFollower {
   // Media sequence numbers may differ between playlists, but switch points must not. Adopts the
   // numbers of `reference` if both playlists end at the same date.
   void align_sequence(const PlaylistFollower& reference);
-  // The source answers each reload with a status of 400 to 499, as for an expired session.
-  [[nodiscard]] bool is_refused() const;
+  // The source answers each reload with a status of 400 to 499, as for an expired session, or the
+  // playlist has stopped advancing.
+  [[nodiscard]] bool is_session_invalid() const;
 
  private:
   enum class TaskKind : std::uint8_t {

@@ -6,6 +6,7 @@
 #include "media/cmaf/decimal.h"
 #include "media/cmaf/document.h"
 #include "media/cmaf_ingest/hls_parser.h"
+#include "media/cmaf_ingest/initialization_segment.h"
 #include "media/cmaf_ingest/mpd_parser.h"
 #include "media/cmaf_ingest/source_error.h"
 
@@ -241,7 +242,10 @@ void UploadStore::check_conflict(UploadedObject& object, std::string_view bytes)
   if (!previous || previous->is_playlist_or_mpd()) return;
   const std::string_view earlier_bytes = std::string_view{previous->content}.substr(
       std::min(previous->content.size(), object.content.size()), bytes.size());
-  if (bytes.starts_with(earlier_bytes)) return;
+  if (bytes.starts_with(earlier_bytes) ||
+      (previous->kind == UploadKind::header &&
+       is_finalized_prefix(previous->content, object.content + std::string{bytes})))
+    return;
   object.previous_version.reset();
   if (previous->kind == UploadKind::header && find_object(object.path) == previous)
     remove_object(object.path);

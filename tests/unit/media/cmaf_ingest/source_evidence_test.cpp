@@ -6,6 +6,7 @@
 #include "media/cmaf/object_store.h"
 #include "media/cmaf_gateway/cdn_forwarder.h"
 #include "mock_packager.h"
+#include "movie_boxes.h"
 
 namespace fogrelay::cmaf_ingest {
 namespace {
@@ -425,6 +426,19 @@ TEST_P(NumberedSourceTest, FilesThatAppearWholeAreAwaitedAlthoughTheMpdStatesChu
   EXPECT_THAT(list_missing_segments(5), IsEmpty());
 }
 
+TEST_P(NumberedSourceTest, MpdStaysValidAfterItsConstantPublishTimeStepsBack) {
+  std::string publish_time = "2030-01-01T00:01:00Z";
+  get_packager().edit_manifest = [&](std::string& text) {
+    boost::replace_all(text, "publishTime=", fmt::format("publishTime=\"{}\" time=", publish_time));
+  };
+  start_stream();
+  publish_time = "2030-01-01T00:00:00Z";
+  run_for(60s);
+  store = cmaf::ObjectStore{};
+  run_for(5s);
+  EXPECT_NE(store.find_document("/live.mpd"), nullptr);
+}
+
 TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
   get_packager().edit_manifest = [](std::string& text) {
     boost::replace_all(text, "<Period>", R"(<Period duration="PT12S">)");
@@ -481,6 +495,29 @@ TEST_P(HlsSourceTest, SessionIsKeptUntilTheSourceRefusesIt) {
   server.statuses["/video.m3u8"] = 403;
   run_for(4s);
   EXPECT_THAT(store.find_document("/live.m3u8")->content, HasSubstr("?s=11"));
+}
+
+TEST_P(HlsSourceTest, SessionIsReplacedIfItsPlaylistStalls) {
+  start_stream();
+  boost::replace_all(server.files["/live.m3u8"]->content, ".m3u8", ".m3u8?pipeline=1");
+  server.statuses["/video.m3u8"] = 503;
+  run_for(9s);
+  EXPECT_THAT(store.find_document("/live.m3u8")->content, HasSubstr("?pipeline=1"));
+}
+
+TEST_P(HlsSourceTest, DurationInTheInitializationSegmentIsNoRestart) {
+  run_for(5s);
+  server.write_file("/video.mp4", create_movie_boxes("time"));
+  start_origin();
+  run_for(6s);
+  server.write_file("/video.mp4", create_movie_boxes("time", "1234"));
+  run_for(4s);
+  EXPECT_EQ(puller->get_restart_count(), 0U);
+  EXPECT_EQ(store.find_document("/video.mp4")->content, create_movie_boxes("time", "1234"));
+  server.write_file("/video.mp4", create_movie_boxes("next"));
+  run_for(2s);
+  EXPECT_EQ(puller->get_restart_count(), 1U);
+  wrong_names.clear();  // check_object identifies a run by the mock's initialization segment.
 }
 
 TEST_P(HlsSourceTest, PlaylistsOnAnotherHostAreLeftToTheCdn) {

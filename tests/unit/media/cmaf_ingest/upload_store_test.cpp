@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "drivers/posix/text_file.h"
+#include "movie_boxes.h"
 #include "wire/coding/object_record.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -116,6 +117,31 @@ TEST_F(UploadStoreTest, RecurringNameWithOtherBytesRemovesThePreviousRun) {
   EXPECT_EQ(read_content("/video/1.m4s"), "other");
   EXPECT_EQ(read_content("/audio/1.m4s"), "none");
   EXPECT_EQ(read_content("/video/2.m4s"), "none");
+}
+
+TEST_F(UploadStoreTest, DurationInTheInitializationSegmentIsNoRestart) {
+  for (const std::string duration : {"1234", "12345678"}) {
+    add_upload(0s, "/init.mp4", create_movie_boxes("time"));
+    add_upload(2s, "/live.mpd", format_mpd(0));
+    add_upload(4s, "/2.m4s", "last");
+    const std::string finalized = create_movie_boxes("time", duration);
+    const UploadStore::ObjectPointer upload = store.start_upload(now, "/init.mp4");
+    for (const char& byte : finalized) ASSERT_TRUE(store.append_bytes(now, *upload, {&byte, 1}));
+    store.finish_upload(now, upload);
+    EXPECT_EQ(read_content("/2.m4s"), "last");
+    EXPECT_EQ(read_content("/init.mp4"), finalized);
+    add_upload(5s, "/live.mpd", format_mpd(0));
+    add_upload(6s, "/init.mp4", create_movie_boxes("time"));
+    EXPECT_EQ(read_content("/2.m4s"), "none");
+  }
+}
+
+TEST_F(UploadStoreTest, DurationWithAnotherCreationTimeIsARestart) {
+  add_upload(0s, "/init.mp4", create_movie_boxes("time"));
+  add_upload(2s, "/live.mpd", format_mpd(0));
+  add_upload(4s, "/2.m4s", "last");
+  add_upload(6s, "/init.mp4", create_movie_boxes("next", "1234"));
+  EXPECT_EQ(read_content("/2.m4s"), "none");
 }
 
 TEST_F(UploadStoreTest, NewAvailabilityStartTimeRemovesOnlyThePreviousRun) {
