@@ -1,5 +1,7 @@
 # A cancelled or moved SCTE-35 break stayed in the HLS playlist.
 
+Status: fixed. Area: Page and packager.
+
 **Cause.** A cancellation was parsed as an unrelated command, and events were compared by their whole section.
 
 **Attempt.** `DateRanges` ends a pending break with `DURATION=0` when a later message names its event. Publishing a range only
