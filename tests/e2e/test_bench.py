@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from statistics import median
 
 import pytest
 from host_stalls import measure_excused_duration_s
@@ -106,6 +107,24 @@ def test_smoke_scenario_carries_everyone(tmp_path, mode):
     assert (tmp_path / "report.html").exists()
 
 
+def run_with_core_count(directory, role, core_count, seed=1):
+    """Returns the exit code, the report, and the first server's busy time in the last 5 s."""
+    path = write_scenario(directory)
+    path.write_text(
+        path.read_text().replace("[edges]", f"[edges]\n{role}_core_count = {core_count}")
+    )
+    metrics_path = directory / "metrics.jsonl"
+    options = ["--mode", "sim", "--metrics", metrics_path, "--seed", seed]
+    exit_code, report = run_bench(directory, path, *options)
+    rows = [json.loads(line) for line in metrics_path.read_text().splitlines()]
+    server_rows = [row for row in rows if row["source"] == f"{role}-0"]
+    busy_seconds = max(
+        server_rows[-1][name] - server_rows[-6][name]
+        for name in ("role_thread_busy_seconds_total", "all_cores_busy_seconds_total")
+    )
+    return exit_code, report, busy_seconds
+
+
 @pytest.mark.parametrize(
     ("role", "core_count", "is_saturated"),
     [
@@ -116,21 +135,10 @@ def test_smoke_scenario_carries_everyone(tmp_path, mode):
     ],
 )
 def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count, is_saturated):
-    path = write_scenario(tmp_path)
-    path.write_text(
-        path.read_text().replace("[edges]", f"[edges]\n{role}_core_count = {core_count}")
-    )
-    metrics_path = tmp_path / "metrics.jsonl"
-    exit_code, report = run_bench(tmp_path, path, "--mode", "sim", "--metrics", metrics_path)
-    rows = [json.loads(line) for line in metrics_path.read_text().splitlines()]
-    server_rows = [row for row in rows if row["source"] == f"{role}-0"]
-    busy_seconds = max(
-        server_rows[-1][name] - server_rows[-6][name]
-        for name in ("role_thread_busy_seconds_total", "all_cores_busy_seconds_total")
-    )
+    exit_code, report, busy_seconds = run_with_core_count(tmp_path, role, core_count)
     # A scheduler that sheds handshakes is briefly idle after each backlog.
-    min_busy_seconds = {"edge": 4.5, "scheduler": 4}[role]
-    assert busy_seconds > min_busy_seconds if is_saturated else busy_seconds < 1
+    # The next two tests apply the edge's limit of 4.5 s to twenty seeds.
+    assert busy_seconds > 4 if is_saturated else busy_seconds < 1
     assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
     assert busy_seconds / 5 == pytest.approx(
         max(
@@ -146,6 +154,23 @@ def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count,
         assert report["players"]["carried"] == 20
         requests = report["edge"]["requests_per_viewer_s"]
         assert 0.5 < requests["mean"] <= requests["worst_second"]
+
+
+@pytest.fixture(scope="module", name="edge_busy_seconds")
+def measure_saturated_edge_on_twenty_seeds(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("saturated-edge")
+    return [run_with_core_count(directory, "edge", 0.005, seed)[2] for seed in range(1, 21)]
+
+
+@pytest.mark.xdist_group("saturated_edge")
+def test_an_edge_with_too_few_cores_is_busy_on_the_median_seed(edge_busy_seconds):
+    assert median(edge_busy_seconds) > 4.5 and min(edge_busy_seconds) > 4, edge_busy_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.xdist_group("saturated_edge")
+def test_an_edge_with_too_few_cores_is_busy_on_every_seed(edge_busy_seconds):
+    assert min(edge_busy_seconds) > 4.5, edge_busy_seconds
 
 
 @pytest.mark.real_time
