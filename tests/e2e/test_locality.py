@@ -157,11 +157,18 @@ def measure_needed_slot_share(directory, *options):
     return totals["scheduler_slots_needed"] / totals["scheduler_slots"]
 
 
-def test_pools_lend_all_slots_where_the_viewers_are_at_other_sites(tmp_path):
-    shares = [measure_needed_slot_share(tmp_path, "--seed", seed) for seed in range(1, 11)]
-    assert median(shares) > 0.995 and min(shares) > 0.95, shares
+@pytest.fixture(scope="module", name="slot_shares")
+def measure_slot_shares_of_ten_seeds(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("lending")
+    return [measure_needed_slot_share(directory, "--seed", seed) for seed in range(1, 11)]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
-def test_pools_lend_all_slots_on_the_first_seed(tmp_path):
-    assert measure_needed_slot_share(tmp_path) > 0.995
+@pytest.mark.xdist_group("lending")
+def test_pools_lend_all_slots_where_the_viewers_are_at_other_sites(slot_shares):
+    assert median(slot_shares) > 0.995 and min(slot_shares) > 0.95, slot_shares
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.xdist_group("lending")
+def test_pools_lend_all_slots_on_every_seed(slot_shares):
+    assert min(slot_shares) > 0.995, slot_shares
