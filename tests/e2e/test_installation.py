@@ -70,7 +70,7 @@ def test_source_tree_builds_and_plays_video_offline(pool, tmp_path):
 
 @shares_packages
 def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp_path):
-    """Follows docs/deployment.md for one machine, with every absolute path below `root`."""
+    """Follows docs/configuration.md for one machine, with every absolute path below `root`."""
     root = shutil.copytree(package_root, tmp_path / "root", symlinks=True)
     program, config_directory = root / "usr/bin/fogrelay", root / "etc/fogrelay"
     keys = config_directory / "keys"
@@ -78,10 +78,15 @@ def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp
     (root / "etc/fogrelay-fog/keys").mkdir()
     for arguments, path in [
         (["fog", "--node-id", 1], root / "etc/fogrelay-fog/keys/token"),
-        (["viewer", "--subject", "alice"], keys / "viewer_token"),
         (["operator"], keys / "control_secret"),
     ]:
         run_command(program, "token", *arguments, "--key-dir", keys, "--output", path)
+    login_key_path = tmp_path / "login_private_key"
+    run_command("openssl", "ecparam", "-name", "P-256", "-genkey", "-noout", "-out", login_key_path)
+    public_key_path = keys / "viewer_token_public_key"
+    run_command("openssl", "pkey", "-in", login_key_path, "-pubout", "-out", public_key_path)
+    options = ["--private-key-file", login_key_path, "--output", keys / "viewer_token"]
+    run_command(program, "token", "viewer", "--subject", "alice", *options)
 
     # Enables each commented key too, except those for three origins or another login service.
     other_keys = "etcd_endpoints|issuer|audience|jwks_url|required_|bind|enrolment_"
