@@ -148,10 +148,14 @@ def test_response_continues_through_a_rollout_of_100_0_and_100(source, start_clu
     played_size = gateway.get_played_size()
     reader.wait_for_segments(3)
     assert gateway.get_played_size() == played_size
+    assert gateway.read_events("gap") == []
+    last_play = gateway.read_events("play")[-1]
     operator.send_control("reset-rollout")
     reader.wait_until_cdn_is_unused(cdn)
     reader.stop()
-    assert gateway.read_events("skip") == gateway.read_events("gap") == []
+    # One gap without skips marks the chunks that the output omits outside the rollout.
+    assert gateway.read_events("skip") == []
+    assert [gap["sequence"] for gap in gateway.read_events("gap")] == [last_play["sequence"] + 1]
     check_strict_limit(
         reader.max_silence_s < 1, f"a silence of {reader.max_silence_s:.2f} s", start_time
     )
