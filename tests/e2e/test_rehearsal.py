@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import selectors
 import signal
 import socket
@@ -32,6 +33,10 @@ class Rehearsal:
         self.process.wait(90)
         assert self.path.exists(), self.process.log_path.read_text()
         return json.loads(self.path.read_text())
+
+    def read_admitted_count(self) -> int:
+        """Returns the number of admitted players in the latest progress line."""
+        return int(re.findall(r" s: (\d+) admitted", self.process.log_path.read_text())[-1])
 
 
 class TamperingRelay:
@@ -162,8 +167,11 @@ def test_players_yield_to_a_real_viewer_on_a_full_cluster(start_cluster):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--edge-mbps", 60)
     rehearsal = Rehearsal(cluster, 30, 60, "--join-duration-s", 1)
     wait_for_log(rehearsal.process, "5 of 60 s")
+    initial_count = rehearsal.read_admitted_count()
     player = cluster.start_player()
     wait_until(lambda: player.read_events("play"), "the real viewer's playback", 20)
+    # A player counts as yielded once its next join is answered, which can follow that playback.
+    wait_until(lambda: rehearsal.read_admitted_count() < initial_count, "fewer admitted players")
     rehearsal.process.send_signal(signal.SIGINT)
     report = rehearsal.read_report()
     assert rehearsal.process.returncode == 1
