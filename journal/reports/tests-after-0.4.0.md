@@ -89,7 +89,8 @@ shaka-packager in 11 modes, and eight random schedules, with no segment of anoth
 
 ## Replaced tests
 
-Each independent check is a code review by someone other than the change's author, without a run of the test.
+Each independent check is a code review by someone other than the change's author, without a run of the test. A model reviewer wrote the verdicts from `test_web_player.py` on,
+except those on the copier's two successors, the bound on a modified player and overdue reports. It also ran the restored assertions.
 
 | Test | Change | Independent check |
 |---|---|---|
@@ -97,15 +98,20 @@ Each independent check is a code review by someone other than the change's autho
 | `RecurringNameWithOtherBytesRemovesThePreviousRun` | Needs a requested name with other bytes | Narrower, with no wrong answer found. It does not limit what a false restart deletes |
 | `is_readmission_unseen` | Excuses a player's notice after an expiry | **Looser**: no limit on time or count. It should allow one notice within about 1 s of the grant |
 | `assert_no_discards` | Allows a new term's logged bytes after a measured stall | As strict without a stall |
-| `late_leader_test`, `match_boundary_test`, `match_end_log_test`, `playback_log_test`, `interruption_test`, the checker's `access_test` and `withdrawal_test`, `match_serial_test`, `match_controls_test`, `control_file_test`, `ladder_service_test`, `test_match_breaks.py` | [A match ends at its committed record](../match-authority.md) | Stricter overall. At cd11eed6, `late_leader_test` lacked `played_count > 100`, `match_boundary_test` lacked the slowing of index queries, and the checker had new exceptions in `match_request_not_committed`, `can_join`, `check_omitted_chunk` and `may_lack_access` |
-| `test_web_player.py`, `chromium_default_priority` | Its expected failure needs a measured delay | None |
-| `KeyIdSelectsTheKeyOfASetAndAPublicSetHasNoSecrets` | Expects an empty result instead of an exception | None |
-| `DeliveryCopierTest.RefusesEveryPeriodUntil…` and `RefusesAPeriodUntil…` | Now `ExportCountsAFileThatIsNotYetRestored` and `EmptyDiskGetsTheCheckpoint…`. Other copier and store tests compare rows | The two successors fit the new design |
-| Three ledger tests | `ReceiptKeys::retirement_delay` is 13 minutes, and the 2 minutes apply for each node | None. The end-to-end tests of credit keep their assertions |
-| `playback_count_test`, `playback_statistics_test`, `LimitsTheCountsOfAModifiedPlayer` | Counts come from `ViewerMeter`; the limit is 400 | The bound on a modified player is **looser**: twice the stream for up to 24 hours, instead of about 1,000 chunks. The rest is unchecked |
-| `cluster_problems_test`, `admin_server_test`, `mock_cluster.py`, `AViewerThatPlaysNothingOfALiveStreamIsStalled`, `ShowsAnOutageTenMinutesLater` | Viewers are given by group; the last sets its period | Only the test of overdue reports, whose successor fits the new design |
-| `ARenditionDoesNotReturnToADefaultEncoderThatHasFailed` | Required [a bug](../bugs/ladder-stays-split-after-input-loss.md). Now `ARenditionReturnsToItsDefaultEncoderLaterAfterEachFailure` | None |
-| `InputFailoverTest::expect_stored_input` | `EXPECT_EQ` instead of `ASSERT_EQ` | None |
-| `test_records_of_two_hosts_merge` | Each host's exit status equals the merged one, instead of 0 | None |
-| `ClusterProblemsTest`: `ControlsThatDiffer…`, `LastingDifference…`, `NamesADeadPackager…`, `NamesTheSitesOfTheNewestList…` | Digests, a second packager, and complete lists | None |
-| `SourceWithOnlyMediaOnAnotherHostIsReported` | Expected a false report. Its source now has no media on its host | None |
+| `late_leader_test`, `match_boundary_test`, `match_end_log_test`, `playback_log_test`, `interruption_test`, the checker's `access_test` and `withdrawal_test`, `match_serial_test`, `match_controls_test`, `control_file_test`, `ladder_service_test`, `test_match_breaks.py` | [A match ends at its committed record](../match-authority.md) | Stricter overall. `played_count > 100` and the limit of 4 index queries per minute are restored, and pass. The minimum of 1 query fails, since that player now sends none, so **no unit test covers the backoff**. At cd11eed6, the checker had new exceptions in `match_request_not_committed`, `can_join`, `check_omitted_chunk` and `may_lack_access` |
+| `test_web_player.py`, `chromium_default_priority` | Its expected failure needs a measured delay | Stricter: any failure was expected. A delay of 100 ms anywhere in the test still excuses every assertion |
+| `KeyIdSelectsTheKeyOfASetAndAPublicSetHasNoSecrets` | Expects an empty result instead of an exception | As strict: a public set yields no secret. An end-to-end test covers the empty set |
+| `DeliveryCopierTest.RefusesEveryPeriodUntil…` and `RefusesAPeriodUntil…` | Now `ExportCountsAFileThatIsNotYetRestored` and `EmptyDiskGetsTheCheckpoint…`. Other copier and store tests compare rows | The two successors fit the new design. The rest is as strict for the rows, with the same message loss and duplication |
+| Three ledger tests | `ReceiptKeys::retirement_delay` is 13 minutes, and the 2 minutes apply for each node | The assertions and the outage of 8 minutes are the same, but the limit is **looser**: a retired key is valid for 13 minutes instead of 2. A new test checks each node's 2 minutes exactly. The end-to-end tests of credit keep their assertions |
+| `playback_count_test`, `playback_statistics_test`, `LimitsTheCountsOfAModifiedPlayer` | Counts come from `ViewerMeter`; the limit is 400 | The bound on a modified player is **looser**: twice the stream for up to 24 hours, instead of about 1,000 chunks. `playback_count_test` keeps its faults, seeds and exact counts, and also checks the viewer count. It now requires that both edges get a report of plays, not that both count one |
+| `cluster_problems_test`, `admin_server_test`, `mock_cluster.py`, `AViewerThatPlaysNothingOfALiveStreamIsStalled`, `ShowsAnOutageTenMinutesLater` | Viewers are given by group; the last sets its period | The successor of the test of overdue reports fits the new design. The rest is as strict, but an isolated edge's stalled viewers are now an input, which `viewer_meter_test` derives. `ShowsAnOutageTenMinutesLater` no longer tests a default period |
+| `ARenditionDoesNotReturnToADefaultEncoderThatHasFailed` | Required [a bug](../bugs/ladder-stays-split-after-input-loss.md). Now `ARenditionReturnsToItsDefaultEncoderLaterAfterEachFailure` | As strict for the new rule: it bounds three returns from both sides. It checks only the default encoder's state, not the backup's |
+| `InputFailoverTest::expect_stored_input` | `EXPECT_EQ` instead of `ASSERT_EQ` | As strict: the same conditions fail the test |
+| `test_records_of_two_hosts_merge` | The hosts' highest exit status equals the merged one, instead of 0 | **Looser**: it passes if all three exit with 1, or if one host exits with 0 and the other with 1. The checks of the merged report are unchanged |
+| `ClusterProblemsTest`: `ControlsThatDiffer…`, `LastingDifference…`, `NamesADeadPackager…`, `NamesTheSitesOfTheNewestList…` | Digests, a second packager, and complete lists | As strict for the new inputs. `LastingDifference…` now uses a missed revocation instead of frozen joins, and the dead packager is no longer the only one |
+| `SourceWithOnlyMediaOnAnotherHostIsReported` | Expected a false report. Its source now has no media on its host | Stricter: the report is still required, and the previous input must give none. The file's mock source now sends `Transfer-Encoding: chunked` |
+| `test_a_server_with_too_few_cores_drops_its_input` | The edge's minimum busy time on seed 1 is 4 s instead of 4.5 s | **Looser** on that seed, which measures 4.38 s. New tests require 4.5 s of the median of 20 seeds, and expect the minimum to fail |
+| `test_response_continues_through_a_rollout_of_100_0_and_100` | Expects one `gap` instead of none | As strict for the new behavior: the gap's sequence is exact, and skips still fail |
+
+In the rows that the model reviewer checked, it found no changed seed, fault timing or workload of a fault test, apart from the inputs named above. The changed limits are
+the retired key's lifetime, the modified player's bound, the rehearsal's exit status and the edge's busy time. Existing files of `scenarios/` changed only in comments.

@@ -46,6 +46,7 @@ TEST_P(LateLeaderTest, ExpiredViewerReleasesExactlyTheChunksBeforeTheCommit) {
   cluster.run_for(2s);
   send_request(1);
   cluster.run_for(outage.duration);
+  EXPECT_GT(player.played_count, 100);
   EXPECT_EQ(player.skipped_count, 0);
 
   send_request(outage.serial);

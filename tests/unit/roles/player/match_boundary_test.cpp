@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "small_cluster.h"
+#include "wire/index_query.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -73,7 +74,14 @@ TEST_F(MatchBoundaryTest, GapBecomesSkipsWhenTheEdgesGetTheEndAfterTenMinutes) {
   end_match_while_edges_are_isolated(player);
   cluster.advance_match("main", 1);
   cluster.run_for(10min);
+  int query_count = 0;
+  cluster.get_edges().front()->filter_datagram = [&](const Address& source, Bytes& datagram) {
+    query_count += has_packet_type(datagram, PacketType::index_query) ? 1 : 0;
+    return !is_origin(source);
+  };
+  cluster.run_for(1min);
   EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_LE(query_count, 4);
   set_edges_isolated(false);
   cluster.run_for(5s);
   EXPECT_EQ(player.released_count_at_end, count_chunks(10s));
