@@ -50,6 +50,9 @@ struct OriginPoll {
   std::uint64_t catalog_mac = 0;                // Of the CatalogUpdate with catalog_version.
   std::optional<std::uint64_t> packager_token;  // Without it, the timeline's members are ignored.
   std::vector<std::uint16_t> input_programs;    // From an edge: the last choice that a status had.
+  // The rendition of input_programs. An origin that has lost its disk can have other track ids.
+  std::string input_stream_name;
+  Bitrate input_mean_rate;
 };
 
 struct EpochStart {

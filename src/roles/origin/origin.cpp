@@ -611,6 +611,20 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
            is_foreign(poll.latest_sequence, log_.get_track(poll.track_id).get_published_sequence());
   }
 
+  // Track ids can change with the lost disk, so `poll.track_id` only distinguishes renditions of
+  // one stream that have equal rates.
+  void record_edge_programs(const OriginPoll& poll) {
+    const auto is_reported = [&](const TrackConfig& track) {
+      return track.stream_name == poll.input_stream_name &&
+             track.contract.mean_rate == poll.input_mean_rate;
+    };
+    const bool is_unique = std::ranges::count_if(config_.tracks, is_reported) == 1;
+    for (const TrackConfig& track : config_.tracks) {
+      if (is_reported(track) && (is_unique || track.id == poll.track_id))
+        edge_programs_.try_emplace(track.id, poll.input_programs);
+    }
+  }
+
   // Edges outlive an origin's disk, so they guard against a lost log and a clock that was set back.
   void handle_edge_poll(TimePoint now, const OriginPoll& poll) override {
     if (const bool is_first_poll = !std::exchange(has_served_edge_, true);
@@ -620,9 +634,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     leadership_.observe_epoch(now, poll.catalog_version.get_epoch());
     if (poll.latest_sequence.is_set()) observe_key(now, poll.track_id, poll.key_id);
     observe_publication(now, poll.track_id, poll.latest_sequence);
+    if (needs_edge_programs_ && !poll.input_programs.empty()) record_edge_programs(poll);
     if (TrackPublisher* publisher = find_value(publishers_, poll.track_id)) {
-      if (needs_edge_programs_ && !poll.input_programs.empty())
-        edge_programs_.try_emplace(poll.track_id, poll.input_programs);
       if (poll.timeline_cursor) publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);

@@ -138,7 +138,7 @@ BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, balance, track_id, timeline_cursor, committed_rate,
                        index_requests, head_id, publication_mac, catalog_mac, packager_token,
-                       input_programs))
+                       input_programs, input_stream_name, input_mean_rate))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))

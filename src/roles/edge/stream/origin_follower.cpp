@@ -115,6 +115,8 @@ void OriginFollower::send_polls(TimePoint now) {
                           track_id, requests_all ? SequenceNumber{} : live_position)}};
       poll.publication_mac = proof.mac;
       poll.input_programs = track.input_programs;
+      poll.input_stream_name = track.input_stream_name;
+      poll.input_mean_rate = track.input_mean_rate;
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
     }
@@ -130,6 +132,21 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
       }
     }
   }
+}
+
+// Only the catalog of the leader's epoch says which rendition `status.track_id` denotes.
+void OriginFollower::record_input_programs(const OriginStatus& status) {
+  const Catalog& catalog = get_catalog_store().get_catalog();
+  if (status.input_programs.empty() || status.role != OriginRole::leader ||
+      catalog.version.get_epoch() != status.epoch)
+    return;
+  const CatalogStream* stream = find_stream_of_track(catalog, status.track_id);
+  const CatalogTrack* rendition = find_track(catalog, status.track_id);
+  if (stream == nullptr || rendition == nullptr) return;
+  Track& track = tracks_.at(status.track_id);
+  track.input_programs = status.input_programs;
+  track.input_stream_name = stream->name;
+  track.input_mean_rate = rendition->mean_rate;
 }
 
 void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {
@@ -159,8 +176,7 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
   if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
   add_catalog_tracks(now);
-  if (!status.input_programs.empty())
-    tracks_.at(status.track_id).input_programs = status.input_programs;
+  record_input_programs(status);
   listener_.handle_status(now, status);
   if (now - answered_time_ >= answer_timeout) has_caught_up_ = false;
   answered_time_ = std::max(answered_time_, quorum_time);

@@ -79,7 +79,10 @@ class OriginFollower final : private OriginClientListener {
     Duration latest_age{};
     std::set<SequenceNumber> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
-    std::vector<std::uint16_t> input_programs;  // For an origin that loses its disk.
+    // These three are for an origin that loses its disk. See OriginPoll.
+    std::vector<std::uint16_t> input_programs;
+    std::string input_stream_name;
+    Bitrate input_mean_rate;
   };
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override;
@@ -90,6 +93,7 @@ class OriginFollower final : private OriginClientListener {
   // False if the chunk may follow a span record that is newer than all of the index.
   [[nodiscard]] bool is_indexed(const ChunkHeader& header) const;
   void add_catalog_tracks(TimePoint now);
+  void record_input_programs(const OriginStatus& status);
   [[nodiscard]] bool lacks_records(TrackId track_id) const;
   // The next tracks that request a page of records. The others request only their newest record.
   [[nodiscard]] std::set<TrackId> select_paging_tracks();

@@ -57,5 +57,15 @@ TEST_F(LostProgramTest, OpenBugLoneOriginLearnsItsProgramFromARestartedEdge) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(numbers, testing::ElementsAre(5)), "numbers");
 }
 
+TEST_F(LostProgramTest, LoneOriginIgnoresTheProgramOfAnotherStreamWithTheSameTrackId) {
+  cluster_.tracks.at({}).config.stream_name = "second";
+  EXPECT_THAT(restart_origin(fakes::DiskState::empty), testing::Not(testing::Contains(5)));
+}
+
+TEST_F(LostProgramTest, LoneOriginIgnoresTheProgramOfAnotherRenditionWithTheSameTrackId) {
+  cluster_.tracks.at({}).config.contract.mean_rate = Bitrate::from_mbps(3);
+  EXPECT_THAT(restart_origin(fakes::DiskState::empty), testing::Not(testing::Contains(5)));
+}
+
 }  // namespace
 }  // namespace fogrelay::origin
