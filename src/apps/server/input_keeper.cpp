@@ -11,7 +11,7 @@
 namespace fogrelay::server {
 namespace {
 
-using ChoicesByTrackId = std::map<std::string, ingest::EncoderChoice>;
+using ChoicesByTrackId = std::map<std::string, StoredEncoder>;
 
 constexpr std::size_t max_file_size = 1 << 20;
 
@@ -28,7 +28,8 @@ ChoicesByTrackId read_choices(const std::filesystem::path& path) {
   try {
     ChoicesByTrackId choices;
     const auto json = nlohmann::json::parse(posix::read_text_file(path, max_file_size));
-    for (const auto& [track_id, choice] : json.items()) choices[track_id] = decode_choice(choice);
+    for (const auto& [track_id, choice] : json.items())
+      choices[track_id] = {decode_choice(choice), choice.value("local_host", "")};
     return choices;
   } catch (const std::exception& error) {
     spdlog::warn("ignoring {}, which has no readable encoders: {}", path.string(), error.what());
@@ -55,7 +56,8 @@ InputKeeper::InputKeeper(OriginFile& file, TimePoint now)
     input.codec_headers = header_files_.back().get_headers();
     input.awaits_chosen_encoder = true;
     stored_choices_.push_back(choices[std::to_string(track_id.value)]);
-    trackers_.emplace_back(now, stored_choices_.back(), uses_connections(input.source));
+    trackers_.emplace_back(now, stored_choices_.back().choice, uses_connections(input.source),
+                           stored_choices_.back().local_host);
   }
 }
 
@@ -104,13 +106,16 @@ void InputKeeper::exchange_track_state(TimePoint now, std::size_t track_index,
 }
 
 void InputKeeper::store_choices() {
-  std::vector<ingest::EncoderChoice> choices;
+  std::vector<StoredEncoder> choices;
   for (const ingest::EncoderChoiceTracker& tracker : trackers_)
-    choices.push_back(tracker.get_report().choice);
+    choices.push_back({tracker.get_report().choice, tracker.get_local_host()});
   if (std::exchange(stored_choices_, choices) == choices) return;
   nlohmann::json json;
-  for (std::size_t index = 0; index < choices.size(); ++index)
-    json[std::to_string(config_.tracks[index].id.value)] = encode_choice(choices[index]);
+  for (std::size_t index = 0; index < choices.size(); ++index) {
+    nlohmann::json& entry = json[std::to_string(config_.tracks[index].id.value)];
+    entry = encode_choice(choices[index].choice);
+    entry["local_host"] = choices[index].local_host;
+  }
   writer_.post_task([path = choices_path_, json] {
     try {
       posix::write_text_file(path, json.dump(), posix::FileAccess::everyone);

@@ -10,6 +10,13 @@
 
 namespace fogrelay::server {
 
+struct StoredEncoder {
+  ingest::EncoderChoice choice;
+  std::string local_host;  // See EncoderChoiceTracker::get_local_host.
+
+  bool operator==(const StoredEncoder&) const = default;
+};
+
 class InputKeeper {
  public:
   // Adds the stored state to `file.inputs`. `file` must outlive *this. An unreadable file is logged
@@ -29,7 +36,7 @@ class InputKeeper {
   // These three are by track index.
   std::vector<CodecHeaderFile> header_files_;
   std::vector<ingest::EncoderChoiceTracker> trackers_;
-  std::vector<ingest::EncoderChoice> stored_choices_;
+  std::vector<StoredEncoder> stored_choices_;
   posix::WorkerPool writer_{1};
 };
 

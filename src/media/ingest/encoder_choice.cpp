@@ -22,19 +22,28 @@ constexpr Duration late_arrival_timeout = 30s;
 }  // namespace
 
 EncoderChoiceTracker::EncoderChoiceTracker(TimePoint now, EncoderChoice stored_choice,
-                                           bool uses_connections)
+                                           bool uses_connections, std::string stored_local_host)
     : start_time_(now),
       arrival_timeout_(uses_connections ? connection_arrival_timeout : datagram_arrival_timeout),
-      report_{std::move(stored_choice)} {}
+      report_{std::move(stored_choice)},
+      local_host_(std::move(stored_local_host)),
+      expects_chosen_host_(local_host_.empty()) {}
+
+void EncoderChoiceTracker::set_choice(EncoderChoice choice) {
+  report_.choice = std::move(choice);
+  local_host_.clear();
+  expects_chosen_host_ = false;
+  has_seen_chosen_host_ = false;
+}
 
 void EncoderChoiceTracker::update_choice(TimePoint now, OriginState origin,
                                          std::span<const EncoderStatus> encoders,
                                          std::span<const EncoderReport> peer_reports) {
   const Duration uptime = now - start_time_;
-  EncoderChoice& choice = report_.choice;
+  const EncoderChoice& choice = report_.choice;
   for (const EncoderReport& peer : peer_reports) {
     if (std::tie(peer.choice.version, peer.choice.host) > std::tie(choice.version, choice.host))
-      choice = peer.choice;
+      set_choice(peer.choice);
   }
   const bool is_relayed_by_peer = std::ranges::any_of(peer_reports, [&](const EncoderReport& peer) {
     return peer.is_relayed && peer.choice == choice;
@@ -47,12 +56,23 @@ void EncoderChoiceTracker::update_choice(TimePoint now, OriginState origin,
   const std::string host = encoder == encoders.end() ? "" : encoder->get_host();
   const bool is_late =
       !choice.host.empty() && !has_relayed_choice_ && uptime < late_arrival_timeout;
-  if (origin.is_active && !host.empty() && host != choice.host && !is_late)
-    choice = {choice.version + 1, host};
-  report_.is_relayed = !host.empty() && host == choice.host;
+  if (origin.is_active && !host.empty() && host != get_expected_host() && !is_late)
+    set_choice({choice.version + 1, host});
+  has_seen_chosen_host_ |= std::ranges::any_of(encoders, [&](const EncoderStatus& candidate) {
+    return candidate.get_host() == choice.host;
+  });
+  if (has_seen_chosen_host_) {
+    local_host_.clear();
+  } else if (!origin.is_active && is_relayed_by_peer && !host.empty() &&
+             !(is_late && (expects_chosen_host_ || !local_host_.empty()))) {
+    local_host_ = host;
+  }
+  report_.is_relayed = !host.empty() && host == get_expected_host();
   has_relayed_choice_ |= report_.is_relayed;
 
-  const Duration timeout = is_relayed_by_peer ? standby_arrival_timeout : arrival_timeout_;
+  // For the active origin, the report can be the last one of a dead predecessor.
+  const Duration timeout =
+      is_relayed_by_peer && !origin.is_active ? standby_arrival_timeout : arrival_timeout_;
   is_required_ = !is_known_ || (!choice.host.empty() && uptime < timeout);
 }
 

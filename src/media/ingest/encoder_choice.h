@@ -31,21 +31,34 @@ struct OriginState {
 class EncoderChoiceTracker {
  public:
   // `uses_connections` is true for a source whose encoders must reconnect after a restart.
-  EncoderChoiceTracker(TimePoint now, EncoderChoice stored_choice, bool uses_connections);
+  // `stored_local_host` is the last result of get_local_host.
+  EncoderChoiceTracker(TimePoint now, EncoderChoice stored_choice, bool uses_connections,
+                       std::string stored_local_host = {});
 
   // Call it several times a second, with the result of InputPipeline::list_encoders.
   void update_choice(TimePoint now, OriginState origin, std::span<const EncoderStatus> encoders,
                      std::span<const EncoderReport> peer_reports);
 
   [[nodiscard]] const EncoderReport& get_report() const { return report_; }
+  // The sender that this origin relays instead of a chosen host that never reaches it, or empty.
+  // One encoder can reach each origin from another address.
+  [[nodiscard]] const std::string& get_local_host() const { return local_host_; }
   // These two are the arguments of InputPipeline::set_chosen_encoder.
-  [[nodiscard]] std::string get_chosen_host() const { return is_known_ ? report_.choice.host : ""; }
+  [[nodiscard]] std::string get_chosen_host() const { return is_known_ ? get_expected_host() : ""; }
   [[nodiscard]] bool is_required() const { return is_required_; }
 
  private:
+  [[nodiscard]] const std::string& get_expected_host() const {
+    return local_host_.empty() ? report_.choice.host : local_host_;
+  }
+  void set_choice(EncoderChoice choice);
+
   TimePoint start_time_;
   Duration arrival_timeout_;
   EncoderReport report_;
+  std::string local_host_;
+  bool expects_chosen_host_;           // The stored choice is current, and had no local host.
+  bool has_seen_chosen_host_ = false;  // Since the start or the last change of the choice.
   bool is_known_ = false;
   bool is_required_ = true;
   bool has_relayed_choice_ = false;  // Since the start.

@@ -103,5 +103,36 @@ TEST_F(EncoderChoiceTest, AStandbyReturnsToTheEncoderOfTheActiveOriginAfterALoss
   EXPECT_THAT(send_frames(1s, {backup_host, primary_host}), ElementsAre(primary_host));
 }
 
+TEST_F(EncoderChoiceTest, ARestartedStandbyRelaysItsOwnAddressOfTheChosenEncoderAtOnce) {
+  const std::string local_host = "198.51.100.1";
+  origin = {};
+  peer_reports = {{{1, primary_host}, true}};
+  EncoderChoiceTracker previous_tracker{now, {}, false};
+  previous_tracker.update_choice(now, origin, {{{local_host + ":1", true, true}}}, peer_reports);
+  tracker.emplace(now, previous_tracker.get_report().choice, false,
+                  previous_tracker.get_local_host());
+  pipeline.set_chosen_encoder("", true);
+  EXPECT_THAT(send_frames(300ms, {backup_host, local_host}), ElementsAre(local_host));
+  origin = {.is_active = true};
+  send_frames(31s, {backup_host, local_host});
+  EXPECT_THAT(tracker->get_report().choice, FieldsAre(1, primary_host));
+}
+
+TEST_F(EncoderChoiceTest, TheChosenHostReplacesALocalHostWhenItArrives) {
+  origin = {};
+  peer_reports = {{{1, primary_host}, true}};
+  start_origin({}, false);
+  EXPECT_THAT(send_frames(31s, {backup_host}), ElementsAre(backup_host));
+  send_frames(15s, {backup_host, primary_host});
+  EXPECT_THAT(send_frames(1s, {backup_host, primary_host}), ElementsAre(primary_host));
+  EXPECT_THAT(tracker->get_local_host(), IsEmpty());
+}
+
+TEST_F(EncoderChoiceTest, TheReportOfADeadLeaderDoesNotDelayItsSuccessor) {
+  peer_reports = {{{1, primary_host}, true}};
+  start_origin({1, primary_host}, false);
+  EXPECT_THAT(send_frames(2s, {backup_host}), ElementsAre(backup_host));
+}
+
 }  // namespace
 }  // namespace fogrelay::ingest
