@@ -360,10 +360,14 @@ bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
   if (!has_address(name, address) || has_address(active_sender_->first, address)) return false;
   const SenderActivity& activity = sender.get_activity();
   const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
-  if (now - std::exchange(preferred_input_time_, input_time) > max_input_gap)
-    preferred_start_time_ = now;
+  const TimePoint previous_time = std::exchange(preferred_input_time_, input_time);
+  if (now - previous_time > max_input_gap) preferred_start_time_ = now;
   Duration min_duration = min_preferred_duration;
   if (preferred_address_.empty() && sender.failure_count > 0) {
+    // A gap in which the active sender would have taken over from this one is an interruption too.
+    if (now - previous_time >= takeover_timeout &&
+        active_sender_->second.get_activity().pes_start_times.front() > previous_time)
+      preferred_start_time_ = now;
     min_duration = min_recovery_duration *
                    (1 << std::min(sender.failure_count - 1, max_recovery_doubling_count));
   }

@@ -195,6 +195,19 @@ TEST_F(SenderSelectionTest, ARenditionReturnsToItsDefaultEncoderLaterAfterEachFa
   }
 }
 
+TEST_F(SenderSelectionTest, ARenditionDoesNotReturnToADefaultEncoderWithShortOutages) {
+  pipeline.set_default_encoder("192.0.2.1");
+  run_for(2s, [&] { send_stream("192.0.2.1:1", primary); });
+  for (int outage_index = 0; outage_index < 10; ++outage_index) {
+    run_for(500ms, [&] { send_stream("192.0.2.2:1", backup); });
+    run_for(5500ms, [&] {
+      send_stream("192.0.2.1:1", primary);
+      send_stream("192.0.2.2:1", backup);
+    });
+    ASSERT_FALSE(pipeline.list_encoders(now).at(0).is_active) << "outage_index " << outage_index;
+  }
+}
+
 TEST_F(SenderSelectionTest, ASwitchWaitsForTheKeyframeOfALongGop) {
   pipeline.set_preferred_encoder("192.0.2.2");
   run_for(9s, [&] {
