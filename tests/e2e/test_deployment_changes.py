@@ -406,3 +406,19 @@ def test_restore_does_not_reinstall_a_replaced_login_key(
     private_path.unlink()
     deployment.deploy_machines()
     assert deployment.read_file(SITE_IPS[0], "fogrelay/keys/viewer_token_public_key") == current_key
+
+
+def test_new_cluster_secret_ends_the_credentials_of_operators(
+    deployment: Deployment, tmp_path: Path
+) -> None:
+    key_directory = deployment.cluster / "keys"
+    deployment.run_configure()
+    arguments = ["--key-dir", key_directory, "--name", "former", "--output", tmp_path / "former"]
+    run_fogrelay("token", "operator", *arguments)
+    deployment.run_configure()
+    assert (key_directory / "operators").read_text().startswith("former ")
+    for name in ("keys/signing_seed", "keys/cluster_secret", "cluster.toml"):
+        (deployment.cluster / name).unlink()
+    result = deployment.run_configure()
+    assert (key_directory / "operators").read_text() == ""
+    assert "Issue new credentials" in result.stderr

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 
 #include "apps/admin/control_authentication.h"
 #include "apps/config/cluster_config.h"
@@ -36,6 +37,20 @@ std::string format_enrolment_public_key(const std::filesystem::path& directory) 
   return config::format_key(derive_enrolment_public_key(secret)) + '\n';
 }
 
+// Servers discard the controls of another cluster secret, including revoke-operator.
+void retire_operators(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / admin::operators_file_name;
+  const std::string text = read_optional_file(path);
+  if (text.empty()) return;
+  const std::filesystem::path retired_path = directory / "operators-of-previous-secret";
+  posix::write_text_file(retired_path, text, posix::FileAccess::owner_only);
+  posix::write_text_file(path, "", posix::FileAccess::everyone);
+  spdlog::warn(
+      "a new cluster_secret discards all revocations, so the operators have moved to {}. Issue new "
+      "credentials with `fogrelay token operator`",
+      retired_path.string());
+}
+
 auto parse_key_file(const std::filesystem::path& path, const auto& parse) {
   const std::string text = posix::read_secret_file(path);
   try {
@@ -56,8 +71,10 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
   if (std::filesystem::exists(secret_path) && !std::filesystem::exists(seed_path)) {
     throw std::runtime_error(seed_path.string() +
                              " is missing. Restore it from a backup, or delete cluster_secret too, "
-                             "to replace both");
+                             "to replace both. That ends the operators' credentials, and you must "
+                             "repeat revoke-nodes and revoke-accounts");
   }
+  if (!std::filesystem::exists(secret_path)) retire_operators(directory);
   std::vector<std::filesystem::path> created_paths;
   const auto add_missing_file = [&](const std::filesystem::path& path, const std::string& text) {
     if (std::filesystem::exists(path)) return;
