@@ -40,6 +40,10 @@ StoredControls read_stored_controls(const fs::path& state_directory, const KeyRi
   }
 }
 
+void write_new_origin_file(const fs::path& state_directory) {
+  posix::write_text_file(state_directory / new_origin_file_name, "", posix::FileAccess::owner_only);
+}
+
 class FileControlStorage final : public ControlStorage {
  public:
   FileControlStorage(fs::path directory, std::shared_ptr<const KeyRing> keys)
@@ -89,7 +93,8 @@ void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
   if (stored_text == owner_text) return;
   // A damaged file proves no other owner.
   const std::string stored_cluster_text = stored_text.substr(0, stored_text.find('\n'));
-  if (exists(path) && parse_key(stored_cluster_text) && stored_cluster_text != cluster_text) {
+  const bool is_foreign = parse_key(stored_cluster_text) && stored_cluster_text != cluster_text;
+  if (exists(path) && is_foreign) {
     const fs::path new_path = state_directory / "controls-of-another-cluster.json";
     rename(path, new_path);
     spdlog::warn("the stored controls belong to another cluster secret, and are now in {}",
@@ -104,6 +109,8 @@ void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
   }
   try {
     create_directories(state_directory);
+    // The log directory of another cluster does not prove that this origin has run before.
+    if (is_foreign) write_new_origin_file(state_directory);
     if (server.role != Role::origin) mark_new_origin(state_directory);
     posix::write_text_file(owner_path, owner_text, posix::FileAccess::owner_only);
   } catch (const std::system_error& error) {
@@ -117,8 +124,7 @@ void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
 void mark_new_origin(const fs::path& state_directory) {
   try {
     if (exists(state_directory / controls_file_name) || exists(state_directory / "log")) return;
-    posix::write_text_file(state_directory / new_origin_file_name, "",
-                           posix::FileAccess::owner_only);
+    write_new_origin_file(state_directory);
   } catch (const std::system_error& error) {
     spdlog::error("cannot record the origin's start: {}", error.what());
   }

@@ -234,5 +234,17 @@ TEST_F(ControlFileTest, ReusedDirectoryKeepsNoDrainOfAnotherSiteAndNoControlOfAn
   EXPECT_TRUE(exists(directory / "controls-of-another-cluster.json"));
 }
 
+TEST_F(ControlFileTest, OriginInTheDirectoryOfAnotherClusterIsNew) {
+  write_control_file(directory, {});
+  create_directory(directory / "log");
+  const auto is_new_after_start = [&](const KeyRing& ring) {
+    mark_new_origin(directory);
+    adopt_stored_controls(directory, ring, {Role::origin, 0});
+    return open_control_storage(directory, nullptr)->read_controls().is_new_origin;
+  };
+  EXPECT_FALSE(is_new_after_start(*keys));
+  EXPECT_TRUE(is_new_after_start(*make_key_ring({3})));
+}
+
 }  // namespace
 }  // namespace fogrelay::admin
