@@ -337,3 +337,25 @@ def test_revocation_removes_only_the_devices_of_its_account(small_cluster) -> No
     assert gateway.get_status(f"{other_path}/stream.ts", device_id=2) == 200
     operator.send_control("restore-accounts", "unpaid")
     wait_until(lambda: gateway.get_status(f"/?access_token={token}") == 302, "the restoration")
+
+
+def test_gateway_skips_a_scheduler_without_the_login_key(start_cluster) -> None:
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 2, "--fog-count", 0)
+    gateway, operator = HomeGateway(cluster), Operator(cluster)
+    key_set_path = cluster.directory / "jwks.json"
+    key_set_path.write_text(json.dumps({"keys": [gateway.login.get_json_web_key()]}))
+    target = f"/?access_token={gateway.login.issue_token(sub='unpaid')}"
+    config_texts = [Path(entry.argv[-1]).read_text() for entry in cluster.get_members("scheduler")]
+
+    def move_login_key(site_index: int) -> None:
+        for index, scheduler in enumerate(cluster.get_members("scheduler")):
+            key_line = f'jwks_file = "{key_set_path}"\n' if index == site_index else ""
+            Path(scheduler.argv[-1]).write_text(config_texts[index] + key_line)
+            wait_for_log(operator.restart_server(scheduler), "] ready")
+
+    move_login_key(0)
+    operator.send_control("revoke-accounts", "unpaid")
+    wait_until(lambda: gateway.get_status(target) == 401, "the revocation")
+    move_login_key(1)
+    operator.send_control("restore-accounts", "unpaid")
+    wait_until(lambda: gateway.get_status(target) == 302, "the restoration")

@@ -53,6 +53,7 @@ void AccountChecker::handle_datagram(TimePoint now, const Address& source, ByteV
       !is_accepted && channel_->get_denial_cause() == DenialCause::revoked_account;
   channel_->close_channel();
   channel_.reset();
+  if (!is_accepted && !is_revoked) ++site_index_;  // This scheduler may have an outdated login key.
   const std::lock_guard lock{mutex_};
   const auto entry = accounts_.find(subject_);
   if (entry == accounts_.end()) return;

@@ -46,7 +46,7 @@ class AccountChecker final : public Node {
   Network& network_;
   Random random_;
   TimePoint next_timeout_;
-  std::size_t site_index_;  // It advances after a check without an answer.
+  std::size_t site_index_;  // It advances after a check without a verdict.
   // The check in progress.
   std::string subject_;
   TimePoint deadline_;
