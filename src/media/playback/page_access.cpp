@@ -43,10 +43,11 @@ bool is_public_name(const std::string& host) {
 }  // namespace
 
 std::string check_allowed_origin(const std::string& text) {
-  if (text == "*" || (parse_host_port(get_host(text) + ":1") && std::ranges::count(text, '/') == 2))
+  if (text == "*" || text == "null" ||
+      (parse_host_port(get_host(text) + ":1") && std::ranges::count(text, '/') == 2))
     return "";
   return fmt::format(
-      "expected * or an origin without a path, such as https://www.example.com, not {}",
+      "expected *, null or an origin without a path, such as https://www.example.com, not {}",
       make_printable(text));
 }
 
@@ -66,7 +67,9 @@ std::optional<http::HttpResponse> find_page_refusal(
   const std::string own_origin =
       "http://" + boost::to_lower_copy(request.get_header("host").value_or(""));
   // With DNS rebinding, a foreign page has the server's own origin, and sends no Origin header.
-  if (is_public_name(get_host(own_origin)) && !is_listed(own_origin))
+  // An HTTPS proxy can keep the Host header.
+  const std::string proxy_origin = "https" + own_origin.substr(own_origin.find(':'));
+  if (is_public_name(get_host(own_origin)) && !is_listed(own_origin) && !is_listed(proxy_origin))
     return refuse_origin(own_origin);
   const std::string origin = request.get_header("origin").value_or(own_origin);
   if (origin == own_origin || is_loopback_host(get_host(origin)) || is_listed(origin))

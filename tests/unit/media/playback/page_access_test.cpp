@@ -37,10 +37,15 @@ TEST(PageAccessTest, RefusesAPublicNameThatResolvesToTheServer) {
   EXPECT_TRUE(is_allowed("www.example.com:8080", "", {"http://www.example.com:8080"}));
 }
 
+TEST(PageAccessTest, ListedHttpsOriginAllowsItsHostName) {
+  EXPECT_TRUE(is_allowed("tv.example.com", "", {"https://tv.example.com"}));
+  EXPECT_FALSE(is_allowed("www.example.com", "", {"https://tv.example.com"}));
+}
+
 TEST(PageAccessTest, OriginHasNoPath) {
-  for (const char* text : {"*", "https://www.example.com", "http://10.0.0.2:81"})
+  for (const char* text : {"*", "null", "https://www.example.com", "http://10.0.0.2:81"})
     EXPECT_EQ(check_allowed_origin(text), "") << text;
-  for (const char* text : {"www.example.com", "https://www.example.com/", "null"})
+  for (const char* text : {"www.example.com", "https://www.example.com/", "null/"})
     EXPECT_NE(check_allowed_origin(text), "") << text;
 }
 
