@@ -11,6 +11,13 @@ namespace {
 constexpr Duration denied_client_timeout = 15s;  // Longer than a denied client's retry interval.
 constexpr std::size_t max_denied_client_count = 65'536;
 
+// Expired tokens and revoked accounts also occur while the servers are configured correctly.
+bool is_login_mismatch(DenialCause cause) {
+  using enum DenialCause;
+  return cause == wrong_key || cause == wrong_audience || cause == wrong_issuer ||
+         cause == not_yet_valid || cause == not_entitled;
+}
+
 }  // namespace
 
 void DenialCounters::record_denial(TimePoint now, const Address& source, DenialCause cause) {
@@ -36,6 +43,9 @@ void DenialCounters::collect_metrics(std::string_view role_name, MetricSink& sin
   add_count("clients_incompatible", "Those of them that speak an incompatible protocol.",
             std::ranges::count(denials_, DenialCause::old_protocol,
                                [](const auto& entry) { return entry.second.second; }));
+  add_count("clients_misconfigured", "Those of them whose token has a wrong key or claim.",
+            std::ranges::count_if(denials_, is_login_mismatch,
+                                  [](const auto& entry) { return entry.second.second; }));
   add_count("denied_connections_total", "Connections refused, for any cause.",
             std::reduce(counts_.begin(), counts_.end()));
   for (std::size_t index = 0; index < counts_.size(); ++index) {

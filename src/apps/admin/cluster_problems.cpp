@@ -425,13 +425,8 @@ class ProblemFinder {
       return find_metric(reply, "edge_clients_denied") >
              scale_figure(find_metric(reply, "edge_players_admitted"), max_denied_fraction);
     };
-    // Expired tokens and revoked accounts also occur while the servers are configured correctly.
     const auto has_denied_login = [](const ServerReply& reply) {
-      constexpr std::array causes{"wrong_key", "wrong_audience", "wrong_issuer", "not_yet_valid",
-                                  "not_entitled"};
-      return std::ranges::any_of(causes, [&](std::string_view cause) {
-        return find_metric(reply, fmt::format("edge_denied_{}_total", cause)) > 0;
-      });
+      return find_metric(reply, "edge_clients_misconfigured") > 0;
     };
     const auto has_viewers = [](const ServerReply& reply) {
       return find_metric(reply, "edge_players_admitted") > 0 ||

@@ -645,6 +645,7 @@ TEST_F(ChannelTest, DeniesTheConnectOfProtocolVersionOneInItsOwnFormat) {
               ElementsAre(0x16, 7, 7, 7, 7, 7, 7, 7, 7));
   EXPECT_EQ(get_counter("denied_old_protocol"), 1);
   EXPECT_EQ(metrics.at("edge_clients_incompatible"), 1);
+  EXPECT_EQ(metrics.at("edge_clients_misconfigured"), 0);
 }
 
 TEST_F(ChannelTest, DeniesTheConnectOfProtocolVersionTwo) {

@@ -364,10 +364,17 @@ TEST_F(KickoffTest, FailsWithoutCurrentLoginKeys) {
 
 TEST_F(KickoffTest, FailsIfEveryTokenIsRefused) {
   set_metric(Role::edge, 3, "edge_clients_denied", 2);
-  set_metric(Role::edge, 3, "edge_denied_wrong_issuer_total", 2);
+  set_metric(Role::edge, 3, "edge_clients_misconfigured", 2);
   EXPECT_THAT(list_failures(), IsEmpty());
   set_edge_metrics("edge_players_admitted", 0);
   expect_problem("Clients are refused at site 3", ProblemSeverity::critical);
+}
+
+TEST_F(KickoffTest, PastDenialOfAWrongKeyIsNotCritical) {
+  set_metric(Role::edge, 3, "edge_clients_denied", 1);
+  set_metric(Role::edge, 3, "edge_denied_wrong_key_total", 1);
+  set_edge_metrics("edge_players_admitted", 0);
+  EXPECT_THAT(list_failures(), IsEmpty());
 }
 
 TEST_F(KickoffTest, FailsIfAClockDiffers) {
@@ -420,6 +427,11 @@ TEST_F(KickoffTest, CapacityFollowsTheSettingsOfTheEdges) {
 TEST_F(KickoffTest, FailsIfTheFirstSecondsOfATrackExceedItsRate) {
   set_track_metric("input_early_rate_alarm", 1);
   EXPECT_THAT(list_failures(), ElementsAre(testing::HasSubstr("Its mean so far exceeds")));
+}
+
+TEST_F(KickoffTest, SourceErrorWithoutAStallIsAWarning) {
+  get_reply(Role::origin, 0).status->tracks[0].input_error = "HTTP status 503";
+  expect_problem("The source of track main/ fails", ProblemSeverity::warning);
 }
 
 TEST_F(KickoffTest, FaultsThatStopTheVideoAreCritical) {
