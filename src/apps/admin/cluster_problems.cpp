@@ -355,7 +355,9 @@ class ProblemFinder {
                              "Its stream has stopped, or has not begun."});
       }
       if (!track.input_error.empty()) {
-        problems_.push_back({critical, "stream",
+        // SourcePuller::describe_problem also reports an error that a retry has repaired.
+        const bool has_stalled = track.input_error.find("has stalled") != std::string::npos;
+        problems_.push_back({has_stalled ? critical : warning, "stream",
                              fmt::format("The source of track {} fails", track.name),
                              track.input_error});
       }

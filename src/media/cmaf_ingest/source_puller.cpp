@@ -7,6 +7,7 @@ namespace fogrelay::cmaf_ingest {
 namespace {
 
 constexpr Duration error_hold_duration = 5s;  // Longer than the timeout of a request.
+constexpr Duration max_error_duration = 15s;
 constexpr Duration stall_tolerance = 2s;
 constexpr Duration start_timeout = 15s;
 
@@ -30,7 +31,9 @@ bool is_dash_url(const HttpUrl& url) { return url.get_path().ends_with(".mpd"); 
 SourcePuller::SourcePuller(http_client::Requester& requester, HttpUrl url,
                            std::vector<PulledTrack> tracks, bool is_pushed,
                            const TrackInputHandler& handle_input, TimePoint now)
-    : context_{requester, std::move(url), std::move(tracks), is_pushed}, start_time_{now} {
+    : context_{requester, std::move(url), std::move(tracks), is_pushed},
+      start_time_{now},
+      error_free_time_{now} {
   for (std::size_t index = 0; index < context_.tracks.size(); ++index) {
     context_.multiplexer.add_track(context_.tracks[index].declared_rate,
                                    std::bind_front(handle_input, index));
@@ -39,6 +42,7 @@ SourcePuller::SourcePuller(http_client::Requester& requester, HttpUrl url,
 }
 
 void SourcePuller::set_time(TimePoint now, Duration wall_time) {
+  if (context_.now - context_.error_time >= error_hold_duration) error_free_time_ = now;
   context_.now = now;
   context_.wall_time = wall_time + context_.clock_offset;
   context_.multiplexer.set_time(now);
@@ -72,16 +76,24 @@ void SourcePuller::advance_downloads() {
 }
 
 std::string SourcePuller::describe_problem() const {
-  if (context_.now - context_.error_time < error_hold_duration) return context_.error;
+  // An error must not hide a stall: `fogrelay status` makes only "has stalled" critical.
+  const auto prepend_error = [&](const std::string& stall) {
+    if (context_.now - context_.error_time >= error_hold_duration) return stall;
+    if (!stall.empty()) return fmt::format("{}; {}", context_.error, stall);
+    // A segment that is left to the CDN counts as progress, even if all of them are.
+    if (context_.now - error_free_time_ < max_error_duration) return context_.error;
+    return fmt::format("{}; the source has stalled or failed for over {:.0f} s", context_.error,
+                       to_seconds(max_error_duration));
+  };
   const TrackMultiplexer& multiplexer = context_.multiplexer;
   const bool has_started = multiplexer.get_video_time() != infinite_past;
   const Duration timeout =
       has_started ? (2 * multiplexer.get_delivery_interval()) + stall_tolerance : start_timeout;
   if (context_.now - std::max(start_time_, multiplexer.get_video_time()) < timeout)
-    return context_.stall;
-  return fmt::format("{}{}: the source has stalled: no new video for over {:.0f} s",
-                     context_.manifest_url.origin, context_.manifest_url.get_path(),
-                     to_seconds(timeout));
+    return prepend_error(context_.stall);
+  return prepend_error(fmt::format("{}{}: the source has stalled: no new video for over {:.0f} s",
+                                   context_.manifest_url.origin, context_.manifest_url.get_path(),
+                                   to_seconds(timeout)));
 }
 
 void SourcePuller::create_follower() {

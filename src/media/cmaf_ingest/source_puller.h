@@ -34,6 +34,7 @@ class SourcePuller {
 
   SourceContext context_;
   TimePoint start_time_;
+  TimePoint error_free_time_;  // The last time at which no error was held.
   std::unique_ptr<ManifestFollower> follower_;
   std::unique_ptr<Download> manifest_download_;
   TimePoint reload_time_;

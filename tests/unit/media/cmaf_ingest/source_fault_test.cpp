@@ -286,6 +286,9 @@ TEST_P(SourceFaultTest, SourceWithOnlyMediaOnAnotherHostIsReported) {
   start_origin();
   run_for(2s);
   EXPECT_THAT(puller->describe_problem(), testing::HasSubstr("media on http://advertiser"));
+  EXPECT_THAT(puller->describe_problem(), testing::Not(testing::HasSubstr("has stalled")));
+  run_for(15s);
+  EXPECT_THAT(puller->describe_problem(), testing::HasSubstr("has stalled"));
 }
 
 TEST_P(SourceFaultTest, OriginThatStartsDuringAnAdvertisementReportsNothing) {
