@@ -142,9 +142,13 @@ class CreditRun:
     def stop_scheduler(self, site_id: int) -> None:
         self.run_outage([site_id], lambda: time.sleep(4 * RECEIPT_PERIOD_S))
 
-    def restart_node_without_schedulers(self, site_id: int) -> None:
+    def restart_node_without_schedulers(self, site_id: int, in_break: bool = False) -> None:
+        """Unless `in_break`, the stripes that are in transit at the handover earn nothing."""
+
         def restart_node() -> None:
             time.sleep(2 * RECEIPT_PERIOD_S)
+            if in_break:
+                self.end_match()
             node = self.nodes[site_id]
             node.run_control("pause")  # Its players then sign for their last bytes.
             wait_until(lambda: node.get_metric("fog_subscribers") == 0, "the handover")
@@ -155,6 +159,11 @@ class CreditRun:
             node.run_control("resume")
 
         self.run_outage(self.site_ids, restart_node)
+
+    def end_match(self) -> None:
+        self.operator.send_control("end-match")
+        for player in self.players:
+            wait_for_log(player.process, "The match has ended")
 
     def run_outage(self, site_ids: list[int], run_meanwhile: Callable[[], None]) -> None:
         schedulers = [self.cluster.get_members("scheduler")[site_id] for site_id in site_ids]
@@ -181,9 +190,8 @@ class CreditRun:
         """Stops the players, and returns a summary. Raises AssertionError for a wrong export."""
         playback_duration_s = time.monotonic() - self.start_time
         # A player cannot sign for the stripes that are in transit at its exit.
-        self.operator.send_control("end-match")
+        self.end_match()
         for player in self.players:
-            wait_for_log(player.process, "The match has ended")
             player.stop()
         time.sleep(SETTLE_DURATION_S)
         sent_counts = read_stripe_bytes(self.counters)

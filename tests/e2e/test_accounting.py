@@ -139,7 +139,7 @@ def test_export_keeps_a_removed_site_and_names_a_dead_one(
 @pytest.mark.slow
 def test_node_keeps_its_receipts_across_a_restart(pool: ProcessPool, namespace: Namespace) -> None:
     run = CreditRun(pool, namespace, site_count=1)
-    run.restart_node_without_schedulers(0)
+    run.restart_node_without_schedulers(0, in_break=True)
     run.check_credit()
 
 
