@@ -369,6 +369,7 @@ model testers and a code review made at that commit.
 - [late-start-undoes-first-break](bugs/late-start-undoes-first-break.md): A late `start-match` undid the first break of a cluster.
 - [leading-fog-node-loses-stripes](bugs/leading-fog-node-loses-stripes.md): A player discarded the stripes of a fog node that led the others by more than 12 chunks.
 - [left-subscription-loses-delivered-stripes](bugs/left-subscription-loses-delivered-stripes.md): A player discarded the last stripes of a subscription that it had left, and skipped chunks that they completed.
+- [lending-leaves-slots-idle](bugs/lending-leaves-slots-idle.md): Lending leaves up to 5% of a full cluster's fog slots idle on some seeds. *Open.*
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
@@ -448,6 +449,7 @@ model testers and a code review made at that commit.
 - [account-change-drops-chunks-unlogged](bugs/account-change-drops-chunks-unlogged.md): A token of another account drops chunks without a `skip` event.
 - [account-change-replays-previous-epoch](bugs/account-change-replays-previous-epoch.md): After a change of account near a failover, a player replayed chunks and logged others twice or not at all.
 - [account-list-revokes-nobody](bugs/account-list-revokes-nobody.md): `revoke-accounts` confirmed the names of a list with CRLF, and revoked nobody.
+- [allow-origin-refuses-its-own-advice](bugs/allow-origin-refuses-its-own-advice.md): `play --listen` advised `--allow-origin null`, which the option refused.
 - [any-page-reads-the-gateway](bugs/any-page-reads-the-gateway.md): Any web page on the viewer's machine could read the CMAF gateway.
 - [any-site-sends-verdicts](bugs/any-site-sends-verdicts.md): Any site could keep any account out of any edge with a forged verdict.
 - [audit-omits-parts-of-requests](bugs/audit-omits-parts-of-requests.md): An operator could hide a control from the audit log, which also omitted zeros and named the wrong site.
@@ -462,6 +464,8 @@ model testers and a code review made at that commit.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [firewall-evades-stream-limit](bugs/firewall-evades-stream-limit.md): With a firewall, 24 unmodified players shared a limit of 4 streams.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
+- [gateway-denies-restored-account](bugs/gateway-denies-restored-account.md): A home gateway refuses a restored account once. *Open.*
+- [gateway-keeps-outdated-scheduler](bugs/gateway-keeps-outdated-scheduler.md): A home gateway never left a scheduler that could not judge a revocation.
 - [hs256-by-default](bugs/hs256-by-default.md): By default, every site held a key that issues viewer tokens.
 - [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
 - [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips.
@@ -470,6 +474,8 @@ model testers and a code review made at that commit.
 - [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match.
 - [name-with-dash-h-prints-help](bugs/name-with-dash-h-prints-help.md): A name that started with `-h` made `revoke-accounts` print its help and exit with 0.
 - [named-viewer-plays-renamed-track](bugs/named-viewer-plays-renamed-track.md): A viewer who had selected a stream by name played the stream that took its track.
+- [new-secret-restores-revoked-nodes](bugs/new-secret-restores-revoked-nodes.md): A cluster secret that is replaced without a rotation discards the revocations of nodes and accounts. *Open.*
+- [new-secret-restores-revoked-operator](bugs/new-secret-restores-revoked-operator.md): A new cluster secret restored revoked operators.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
 - [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips.
 - [overflow-url-outlasts-revocation](bugs/overflow-url-outlasts-revocation.md): An overflow URL served a revoked account for up to 4 hours.
@@ -492,6 +498,7 @@ model testers and a code review made at that commit.
 - [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement.
 - [returning-viewer-denied-on-reused-track](bugs/returning-viewer-denied-on-reused-track.md): A returning viewer with an unrestricted token was denied for good.
 - [returning-viewer-ignores-queue-lease](bugs/returning-viewer-ignores-queue-lease.md): A returning viewer with an expired token was denied if the keys were rotated while it was queued.
+- [reused-origin-confirms-empty-controls](bugs/reused-origin-confirms-empty-controls.md): An origin on another cluster's former machine confirmed empty controls.
 - [revoked-account-plays-from-cdn](bugs/revoked-account-plays-from-cdn.md): A revoked account's CMAF player continued from the CDN.
 - [revoked-device-plays-behind-gateway](bugs/revoked-device-plays-behind-gateway.md): Behind a home gateway, a revoked account played until its token expired.
 - [rollback-ends-match-for-early-viewers](bugs/rollback-ends-match-for-early-viewers.md): A rollback ended the match for viewers who had joined in its first second.
@@ -568,6 +575,7 @@ model testers and a code review made at that commit.
 - [overflow-url-in-public-cluster-file](bugs/overflow-url-in-public-cluster-file.md): `configure` put `overflow_url` into the public `cluster.toml`.
 - [overwritten-prefix-database-kills-scheduler](bugs/overwritten-prefix-database-kills-scheduler.md): Overwriting an `.mmdb` prefix file during a reload killed the scheduler.
 - [own-host-name-unreachable](bugs/own-host-name-unreachable.md): A server could not reach another on its own machine by the machine's name.
+- [past-denial-fails-preflight](bugs/past-denial-fails-preflight.md): One past bad token made a healthy cluster fail `preflight`.
 - [plan-errs-by-13-percent](bugs/plan-errs-by-13-percent.md): `fogrelay plan` errs by up to 13% in random scenarios. *Open.*
 - [prefix-table-reads-placeholders-as-names](bugs/prefix-table-reads-placeholders-as-names.md): The prefix table read `#N/A` and `NULL` as names.
 - [preflight-passes-when-viewers-cannot-play](bugs/preflight-passes-when-viewers-cannot-play.md): `preflight` and `status --fail-on-critical` passed when viewers could not play.
@@ -590,6 +598,7 @@ model testers and a code review made at that commit.
 - [restored-keys-count-as-first-deployment](bugs/restored-keys-count-as-first-deployment.md): After a restore, a moved origin can count as a first deployment, and a new site admits revoked accounts.
 - [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
 - [retirement-locks-out-idle-nodes](bugs/retirement-locks-out-idle-nodes.md): Retiring the fog tokens locked out idle nodes that had failed to fetch a site list.
+- [retried-source-error-is-critical](bugs/retried-source-error-is-critical.md): One retried HTTP 503 of a source was a critical problem.
 - [reused-machine-keeps-foreign-controls](bugs/reused-machine-keeps-foreign-controls.md): A reused machine kept another cluster's controls, or another site's drain.
 - [rollback-cannot-read-controls](bugs/rollback-cannot-read-controls.md): After a rollback, no server started once `controls.json` exceeded 1 MiB.
 - [rollback-locks-out-fog-nodes](bugs/rollback-locks-out-fog-nodes.md): After the documented rollback to 0.3.0, no fog node connected.
@@ -634,6 +643,7 @@ model testers and a code review made at that commit.
 - [drain-succeeds-without-copy](bugs/drain-succeeds-without-copy.md): A site could be drained and removed while its delivery files had no copy, and the export exited with 0.
 - [drained-scheduler-still-gets-credit](bugs/drained-scheduler-still-gets-credit.md): `drain` returned while players still requested credit at that site.
 - [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
+- [export-names-a-copied-removed-site](bugs/export-names-a-copied-removed-site.md): The export can name a removed site as uncopied although nothing is missing. *Open.*
 - [export-omits-removed-site](bugs/export-omits-removed-site.md): An export omitted all credit of a removed site, and exited with 0.
 - [exports-differ-from-kernel-count](bugs/exports-differ-from-kernel-count.md): Exports had 97% of the kernel's count with paused players, and 114% for edges under link faults.
 - [final-receipts-beyond-quota-lost](bugs/final-receipts-beyond-quota-lost.md): A scheduler dropped a failed node's last receipts if the account's quota was late.
@@ -666,6 +676,7 @@ model testers and a code review made at that commit.
 - [sessions-lose-skips-while-waiting](bugs/sessions-lose-skips-while-waiting.md): `sessions` lost about 80% of the skips of a viewer who waited for readmission.
 - [sessions-omit-players-beyond-16](bugs/sessions-omit-players-beyond-16.md): `sessions` silently omitted an account's players beyond 16.
 - [stolen-site-raises-credit](bugs/stolen-site-raises-credit.md): A stolen site could raise the previous site's credit for good, and can still forge receipts. *Open.*
+- [stripe-in-transit-earns-nothing](bugs/stripe-in-transit-earns-nothing.md): A handover can leave one stripe without credit. *Open.*
 - [uncredited-bytes-lost-at-match-end](bugs/uncredited-bytes-lost-at-match-end.md): Bytes that were still uncredited at the end of a match were lost.
 - [uncredited-bytes-lost-at-session-end](bugs/uncredited-bytes-lost-at-session-end.md): Bytes that are still uncredited when a player exits are lost.
 
@@ -694,6 +705,7 @@ model testers and a code review made at that commit.
 - [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [early-playlist-causes-404](bugs/early-playlist-causes-404.md): The gateway lists a segment that the source's server does not have yet, and answers it with status 404. *Open.*
 - [early-requests-poison-cache](bugs/early-requests-poison-cache.md): The origin's early requests filled the broadcaster's cache with 404s.
+- [edge-reports-program-of-other-stream](bugs/edge-reports-program-of-other-stream.md): A lone origin that lost its disk relayed the program of a removed stream.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [empty-origin-selects-other-channel](bugs/empty-origin-selects-other-channel.md): A lone origin that started with an empty disk while its program was out relayed another channel. *Open.*
 - [ended-period-is-reported](bugs/ended-period-is-reported.md): A period whose media ended early was reported as stalled, and its last segment requested, for as long as the MPD listed it.
@@ -721,6 +733,7 @@ model testers and a code review made at that commit.
 - [late-player-declines-restoration](bugs/late-player-declines-restoration.md): A player that was over 1.7 s late never returned to its entitlement.
 - [late-representation-loses-first-uploads](bugs/late-representation-loses-first-uploads.md): A representation that the MPD listed later lost its first uploads.
 - [late-requests-to-edges](bugs/late-requests-to-edges.md): Under severe faults, a player still skips some chunks for which it had not asked two edges in time. *Open.*
+- [late-short-period-is-omitted](bugs/late-short-period-is-omitted.md): A period of one segment from a late packager is never carried. *Open.*
 - [late-skip-report-disturbs-output](bugs/late-skip-report-disturbs-output.md): A skip that was reported after later chunks had played repeated audio in a ladder, and cost the browser its frames up to a keyframe.
 - [library-omits-video-silently](bugs/library-omits-video-silently.md): When a rendition stopped, the library omitted video without a callback.
 - [library-starts-threads](bugs/library-starts-threads.md): The library started threads, which crashed an application that unloaded it.
@@ -758,11 +771,13 @@ model testers and a code review made at that commit.
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
+- [reconnection-resets-recovery-period](bugs/reconnection-resets-recovery-period.md): A rendition returns after 2 s to a failing encoder that reconnects from a new port. *Open.*
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
 - [reference-filter-replaces-first-frame](bugs/reference-filter-replaces-first-frame.md): The reference filter could replace its first frame, and its fuzz property had been narrowed to allow that.
 - [rejoining-player-drops-newest-stripes](bugs/rejoining-player-drops-newest-stripes.md): A player that waited to rejoin dropped the newest stripes of its ended session, and skipped chunks that an edge had delivered.
 - [relisted-program-stops-stream](bugs/relisted-program-stops-stream.md): An earlier choice that the PAT listed again without streams stopped the playing program.
 - [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
+- [rendition-returns-during-short-outages](bugs/rendition-returns-during-short-outages.md): A rendition returned to an encoder with repeated short outages.
 - [rendition-returns-to-failing-encoder](bugs/rendition-returns-to-failing-encoder.md): A rendition returned to a failing encoder after every takeover.
 - [reordered-last-mpd-causes-restart](bugs/reordered-last-mpd-causes-restart.md): An older MPD that stayed after the packager's end counted as a restart, and the next run's first segment then joined the old run.
 - [resigned-segment-uris-are-never-served](bugs/resigned-segment-uris-are-never-served.md): If each playlist signed its URIs anew, a client behind the live edge got no segment from fogrelay.
@@ -775,6 +790,7 @@ model testers and a code review made at that commit.
 - [restart-on-backup-changes-channel](bugs/restart-on-backup-changes-channel.md): A restart while only a backup multiplex with other program numbers was connected changed the primary's channel.
 - [restart-pairs-two-runs](bugs/restart-pairs-two-runs.md): After a packager's restart, old segments and manifests were paired with new initialization segments.
 - [restart-selects-backup-encoder](bugs/restart-selects-backup-encoder.md): A restart of the origins put the backup encoder on air.
+- [restarted-standby-ignores-its-encoder](bugs/restarted-standby-ignores-its-encoder.md): A restarted standby ignored its only sender for 15 s.
 - [rotation-in-outage-leaves-skips-unlogged](bugs/rotation-in-outage-leaves-skips-unlogged.md): A key rotation during a player's outage left its skips unlogged for good.
 - [rtmp-backup-closed-at-start](bugs/rtmp-backup-closed-at-start.md): An RTMP backup with lookahead was closed before its first frame.
 - [rtmp-key-not-checked](bugs/rtmp-key-not-checked.md): With a final slash in the input URL, RTMP accepted every key.
@@ -800,6 +816,7 @@ model testers and a code review made at that commit.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
 - [uploads-escape-memory-limit](bugs/uploads-escape-memory-limit.md): Open uploads and playlists escaped the memory limit, and some confirmed uploads were dropped unread.
+- [video-after-audio-selects-backup](bugs/video-after-audio-selects-backup.md): After a restart, the backup is relayed for 11 s if the primary's video follows its audio. *Open.*
 - [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue skips although its line carries the stream. *Open.*
 - [whole-files-look-like-a-stall](bugs/whole-files-look-like-a-stall.md): FFmpeg's low-latency files, which appear only when complete, looked like a stall after each segment.
 - [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame was omitted before a loss, and unaligned audio started inside a frame.
@@ -900,7 +917,11 @@ model testers and a code review made at that commit.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [independent-check-fails-a-page-after-expiry](bugs/independent-check-fails-a-page-after-expiry.md): The independent check took a page's late notice of its expiry for an eviction.
 - [origin-test-takes-inherited-chunk-for-late](bugs/origin-test-takes-inherited-chunk-for-late.md): The origins' test cluster took an inherited chunk for one that was published late.
+- [package-test-lacks-login-key](bugs/package-test-lacks-login-key.md): The test of the packaged configuration did not install the login service's public key.
+- [rehearsal-test-stops-before-yield-is-counted](bugs/rehearsal-test-stops-before-yield-is-counted.md): The test of a rehearsal on a full cluster sent SIGINT before the yield was counted.
+- [rollout-test-rejects-documented-gap](bugs/rollout-test-rejects-documented-gap.md): The test of a rollout of 100%, 0% and 100% rejected the documented `gap` event.
 - [runs-without-a-durability-audit](bugs/runs-without-a-durability-audit.md): Three of 10,000 random schedules were invalid, because no origin could be audited. *Not a bug.*
+- [saturated-simulated-edge-is-partly-idle](bugs/saturated-simulated-edge-is-partly-idle.md): A simulated edge that drops its input is idle for over 10% of the time on some seeds. *Open.*
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.
 - [test-of-operator-figures-has-races](bugs/test-of-operator-figures-has-races.md): The test of the operator's five views failed on a busy machine.
 - [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
