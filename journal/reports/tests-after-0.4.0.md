@@ -79,7 +79,7 @@ Leads:
 
 The tester found eleven regressions against 0.4.0. Four are repaired: [a playlist's token](../bugs/token-in-query-selects-other-object.md),
 [a varying start time](../bugs/pushed-restart-serves-previous-run.md), [slow storage of late input](../origin-with-many-tracks.md) and [an ended period](../bugs/ended-period-is-reported.md).
-One is [a recorded cost](../bugs/gateway-serves-previous-run-in-outage.md). Six are open: [the packager's end](../bugs/shaka-end-discards-last-segments.md),
+One is [a recorded cost](../bugs/gateway-serves-previous-run-in-outage.md). Six were open when this report was written, and their files say which have been fixed since: [the packager's end](../bugs/shaka-end-discards-last-segments.md),
 [a changed query](../bugs/changed-playlist-query-is-ignored.md), [a cached timestamp](../bugs/cached-timestamp-restarts-source.md),
 [a newer initialization segment](../bugs/newer-initialization-blocks-all-segments.md), [an announced period](../bugs/announced-period-displaces-live-segments.md) and
 [a clock step](../bugs/clock-step-restarts-source.md). A whole `$Number$` file of 6 s now completes at the gateway after 6.0 s instead of 2.3 s, as documented.
@@ -115,3 +115,10 @@ except those on the copier's two successors, the bound on a modified player and 
 
 In the rows that the model reviewer checked, it found no changed seed, fault timing or workload of a fault test, apart from the inputs named above. The changed limits are
 the retired key's lifetime, the modified player's bound, the rehearsal's exit status and the edge's busy time. Existing files of `scenarios/` changed only in comments.
+
+These changed after that review. A model that had not written them read the first item, and nobody checked the others:
+
+- `FailsIfEveryTokenIsRefused` sets the gauge of current denials instead of a lifetime counter, and `OriginHasNoPath` accepts `null`.
+- `test_node_keeps_its_receipts_across_a_restart` [pauses the node in a break](../bugs/stripe-in-transit-earns-nothing.md).
+- Seed 1 of `lone-edge-jitter` is [expected to break a rule](../bugs/jittery-join-skips-on-a-full-edge.md), and the test of lent slots uses ten seeds.
+- [The saved schedules](failing-schedules.md#after-the-span-record) were sorted again.
