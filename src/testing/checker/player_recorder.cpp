@@ -41,6 +41,12 @@ struct PlayerTrack {
   }
 };
 
+// An edge's statement, in a TrackSwitch, that it grants no further stripes of `track`.
+struct OfferRefusal {
+  TrackId track;
+  RunTime end_time = -never;
+};
+
 // The state of a running player.
 struct Process {
   Process(Shard& shard, NodeIndex node) : supply(shard.description), timer(shard, node) {}
@@ -61,6 +67,7 @@ struct Process {
   // The round trip of the first of the EdgeStatus messages that have all said to wait.
   std::optional<Period> first_rejection;
   RunTime shortage_time = -never;  // See Segment::shortage_time.
+  OfferRefusal offer_refusal;      // The latest.
   TrackId played_track;            // These two are of the last played byte.
   std::optional<std::uint64_t> last_played_offset;
   RunTime previous_t0 = -never;
@@ -184,16 +191,20 @@ class PlayerRecorder final : public SenderRecorder {
         content && content->offset
             ? shard_.description.get_input_time(*content->offset + content->size - 1)
             : t0;
-    process_->timer.add_play(
-        {.t0 = t0,
-         .input_end_time = input_end_time,
-         .admission_time = record.admission_time.value_or(now),
-         .release_time = now,
-         .track = track,
-         .size = chunk.payload.size(),
-         .has_keyframe = chunk.random_access_offset.has_value(),
-         .is_counted = try_add_delay(now, record, t0),
-         .delivery = process_->supply.get_delivery_times(now, track, chunk.sequence)});
+    const DeliveryTimes delivery = process_->supply.get_delivery_times(now, track, chunk.sequence);
+    const bool is_counted = try_add_delay(now, record, t0);
+    // The time for which the player holds a decodable chunk is no evidence of a shortage.
+    if (is_counted && delivery.decodable_time - t0 > shard_.description.playout_deadline / 2)
+      process_->shortage_time = now;
+    process_->timer.add_play({.t0 = t0,
+                              .input_end_time = input_end_time,
+                              .admission_time = record.admission_time.value_or(now),
+                              .release_time = now,
+                              .track = track,
+                              .size = chunk.payload.size(),
+                              .has_keyframe = chunk.random_access_offset.has_value(),
+                              .is_counted = is_counted,
+                              .delivery = delivery});
     process_->contacts.release_chunk(track, chunk.sequence, process_->previous_t0);
   }
 
@@ -580,6 +591,7 @@ class PlayerRecorder final : public SenderRecorder {
     trace_event(
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
     if (update.player_id != process_->player_id) record_account_change(now);
+    check_offer_refusal(now);
     if (process_->is_outside_rollout &&
         (update.is_leaving || update.player_id != process_->player_id)) {
       record_undeclared_absence(now);
@@ -643,6 +655,16 @@ class PlayerRecorder final : public SenderRecorder {
 
   void handle_message(RunTime now, NodeIndex edge, const TrackSwitch& message) {
     record_latest_sequence(now, edge, message.status);
+    if (message.status.retry_after == 0us) return;
+    process_->offer_refusal = {message.previous_track_id, now + message.status.retry_after};
+    check_offer_refusal(now);
+  }
+
+  // An edge may send an offer to all its players, so the refusal alone shows no shortage.
+  void check_offer_refusal(RunTime now) {
+    const OfferRefusal& refusal = process_->offer_refusal;
+    if (now <= refusal.end_time && process_->supply.has_unreplaced_loss(now, refusal.track))
+      process_->shortage_time = now;
   }
 
   void handle_message(RunTime now, NodeIndex edge, const RepairRequest& message) {
@@ -672,6 +694,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   // The first use of a ticket starts a subscription; its repetitions only probe the node.
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionUpdate& update) {
+    check_offer_refusal(now);
     process_->supply.add_subscription_update(now, fog, update);
     if (update.is_leaving) {
       trace_event({.time = now, .event = "unsubscribe", .peer = fog, .value = update.session_id});
@@ -780,7 +803,6 @@ class PlayerRecorder final : public SenderRecorder {
     second->delays_ms.add_value(to_milliseconds(now - t0));
     if (has_slow_line_) second->slow_line_delays_ms.add_value(to_milliseconds(now - t0));
     ++record.played_count;
-    if (now - t0 > shard_.description.playout_deadline / 2) process_->shortage_time = now;
     if (now - t0 <= shard_.description.playout_deadline) {
       ++second->on_time_count;
       ++record.on_time_count;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "testing/checker/supply.h"
-#include "testing/checker/track_map.h"
 
 namespace fogrelay::checker {
 
@@ -116,7 +115,10 @@ void PlayerSupply::add_subscription_status(RunTime now, NodeIndex fog,
   }
   known->secondary_limit = status.secondary_limit;
   if (status.state != SubscriptionState::accepted) {
-    if (known->is_accepted && !known->has_ended) shortage_end_time_ = never;
+    if (known->is_accepted && !known->has_ended) {
+      shortage_end_time_ = never;
+      has_ended_lost_source_ = true;
+    }
     end_subscription(now, *known);
     if (status.state != SubscriptionState::ending) subscriptions_.erase(known);
   } else if (std::exchange(known->has_ended, false)) {
@@ -155,7 +157,61 @@ DeliveryTimes PlayerSupply::get_delivery_times(RunTime now, TrackId track,
 std::vector<SourceEnd> PlayerSupply::take_source_ends() {
   restored_count_ = 0;
   shortage_end_time_ = -never;
+  has_ended_lost_source_ = false;
   return std::exchange(source_ends_, {});
+}
+
+bool PlayerSupply::has_unreplaced_loss(RunTime now, TrackId track) const {
+  const bool is_stalled = has_stalled_chunk(now, track);
+  const auto is_loss = [&](const Subscription& subscription) {
+    return !subscription.has_ended &&
+           (is_lost(now, subscription) || (is_stalled && is_slowed(now, subscription.fog)));
+  };
+  return (has_ended_lost_source_ || std::ranges::any_of(subscriptions_, is_loss)) &&
+         list_working_stripes(now, is_stalled)[track].count() < data_stripe_count;
+}
+
+bool PlayerSupply::is_slowed(RunTime now, NodeIndex fog) const {
+  return get_ratio_range(description_.nodes[fog].slowdowns, {now, now}).minimum < 1;
+}
+
+bool PlayerSupply::has_stalled_chunk(RunTime now, TrackId track) const {
+  const Duration deadline = description_.playout_deadline;
+  const auto is_stalled = [&](const ChunkDelivery& delivery) {
+    return delivery.decodable_time == never && now - deadline < delivery.first_time &&
+           delivery.first_time < now - deadline / 8;
+  };
+  return std::ranges::any_of(deliveries_, [&](const auto& entry) {
+    return entry.first.second == track && std::ranges::any_of(entry.second, is_stalled);
+  });
+}
+
+bool PlayerSupply::is_reachable(RunTime now, NodeIndex server) const {
+  return !is_ever_unreachable(description_.nodes[server], Role::player, now, now);
+}
+
+bool PlayerSupply::is_lost(RunTime now, const Subscription& subscription) const {
+  return subscription.is_silent ||
+         ((subscription.is_accepted || live_sessions_[subscription.session_id]) &&
+          !is_reachable(now, subscription.fog));
+}
+
+TrackMap<PlayerSupply::StripeIndexSet> PlayerSupply::list_working_stripes(
+    RunTime now, bool omits_slowed_nodes) const {
+  TrackMap<StripeIndexSet> stripes;
+  for (const DirectSource& source : direct_sources_) {
+    if (is_reachable(now, source.edge)) stripes[source.track] |= StripeIndexSet{source.mask};
+  }
+  for (const Subscription& source : subscriptions_) {
+    if (!source.has_ended && live_sessions_[source.session_id] && is_reachable(now, source.fog) &&
+        !(omits_slowed_nodes && is_slowed(now, source.fog))) {
+      StripeIndexSet& indices = stripes[get_subscription_track(source.session_id)];
+      const std::uint32_t count = std::min(source.secondary_count, source.secondary_limit);
+      for (std::uint32_t position = 0; position <= count; ++position)
+        indices.set(get_secondary_index(source.stripe_index, position));
+    }
+  }
+  return stripes;
 }
 
 PlayerSupply::DirectSource& PlayerSupply::get_direct_source(NodeIndex edge) {
@@ -173,6 +229,7 @@ void PlayerSupply::replace_direct_source(RunTime now, const DirectSource& source
 
 void PlayerSupply::end_subscription(RunTime now, Subscription& subscription) {
   if (std::exchange(subscription.has_ended, true)) return;
+  has_ended_lost_source_ |= is_lost(now, subscription);
   source_ends_.push_back({subscription.fog, get_grant_mask(subscription.session_id), now, never,
                           subscription.replacement_time});
   check_restoration(now);
@@ -184,21 +241,7 @@ void PlayerSupply::check_restoration(RunTime now) {
   };
   const bool has_open_end = restored_count_ < source_ends_.size();
   if (!has_open_end && std::ranges::none_of(subscriptions_, lacks_replacement)) return;
-  const auto is_reachable = [&](NodeIndex server) {
-    return !is_ever_unreachable(description_.nodes[server], Role::player, now, now);
-  };
-  TrackMap<StripeIndexSet> stripes;
-  for (const DirectSource& source : direct_sources_) {
-    if (is_reachable(source.edge)) stripes[source.track] |= StripeIndexSet{source.mask};
-  }
-  for (const Subscription& source : subscriptions_) {
-    if (!source.has_ended && live_sessions_[source.session_id] && is_reachable(source.fog)) {
-      StripeIndexSet& indices = stripes[get_subscription_track(source.session_id)];
-      const std::uint32_t count = std::min(source.secondary_count, source.secondary_limit);
-      for (std::uint32_t position = 0; position <= count; ++position)
-        indices.set(get_secondary_index(source.stripe_index, position));
-    }
-  }
+  const TrackMap<StripeIndexSet> stripes = list_working_stripes(now, /*omits_slowed_nodes=*/false);
   if (std::ranges::all_of(
           stripes, [](const auto& entry) { return entry.second.count() < data_stripe_count; })) {
     return;
@@ -208,6 +251,7 @@ void PlayerSupply::check_restoration(RunTime now) {
   }
   if (!has_open_end) return;
   shortage_end_time_ = get_shortage_time(now);
+  has_ended_lost_source_ = false;
   for (; restored_count_ < source_ends_.size(); ++restored_count_) {
     source_ends_[restored_count_].restore_time = now;
   }

@@ -8,6 +8,7 @@
 
 #include "testing/checker/packet_reader.h"
 #include "testing/checker/session_record.h"
+#include "testing/checker/track_map.h"
 #include "wire/messages.h"
 #include "wire/stripe_packet.h"
 
@@ -59,6 +60,9 @@ class PlayerSupply {
   [[nodiscard]] RunTime get_shortage_time(RunTime now) const {
     return std::min(now, shortage_end_time_);
   }
+  // True if the player has lost a fog node, and its working sources have too few stripes of
+  // `track`.
+  [[nodiscard]] bool has_unreplaced_loss(RunTime now, TrackId track) const;
   // `mask` is both granted and requested.
   void set_direct_stripes(RunTime now, NodeIndex edge, TrackId track, StripeMask mask);
   void limit_direct_stripes(RunTime now, NodeIndex edge, TrackId track, StripeMask requested_mask);
@@ -111,6 +115,14 @@ class PlayerSupply {
     StripeIndexSet intact_first_halves;
     StripeIndexSet intact_second_halves;
   };
+  [[nodiscard]] bool is_reachable(RunTime now, NodeIndex server) const;
+  // True if the node has served the subscription, and is now silent or unreachable.
+  [[nodiscard]] bool is_lost(RunTime now, const Subscription& subscription) const;
+  [[nodiscard]] bool is_slowed(RunTime now, NodeIndex fog) const;
+  // True if a chunk that is not yet due has waited long for its last stripes.
+  [[nodiscard]] bool has_stalled_chunk(RunTime now, TrackId track) const;
+  [[nodiscard]] TrackMap<StripeIndexSet> list_working_stripes(RunTime now,
+                                                              bool omits_slowed_nodes) const;
   DirectSource& get_direct_source(NodeIndex edge);
   void replace_direct_source(RunTime now, const DirectSource& source);
   void end_subscription(RunTime now, Subscription& subscription);
@@ -125,6 +137,7 @@ class PlayerSupply {
   std::bitset<256> live_sessions_;
   std::array<SessionTicket, 256> session_tickets_{};  // The last one of each session id.
   RunTime shortage_end_time_ = -never;
+  bool has_ended_lost_source_ = false;  // Since the sources last covered a chunk.
   std::vector<SourceEnd> source_ends_;
   std::size_t restored_count_ = 0;
   // For the last few epochs and tracks: by sequence number, modulo the size.

@@ -145,7 +145,7 @@ struct Segment {
   TrackId track;
   RunTime start_time{};  // When the player released its first chunk.
   // The last time before that at which the player was refused stripes, lacked a source, skipped, or
-  // played a chunk after half the playout deadline.
+  // played a chunk that had become decodable after half the playout deadline.
   RunTime shortage_time{};
   std::vector<SequenceRange> played_ranges;  // Ascending.
   std::vector<SkipRecord> skips;             // In the order of logging.

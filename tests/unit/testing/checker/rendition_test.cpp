@@ -260,6 +260,99 @@ TEST_F(RenditionTest, PermitsLoweringOfAPlayerThatACutStarves) {
   EXPECT_EQ(json["timeline"][15]["lowered"], 1);
 }
 
+// The first fog node is down from 9 s to 20 s, and the player is on the low track from 10 s to 22
+// s.
+class ShortageTest : public RenditionTest {
+ protected:
+  ShortageTest() { description.nodes[fog].outages = {{9s, 20s}}; }
+
+  // The last chunk of the high track is decodable at `decodable_delay`, and is played after 1.2 s.
+  int count_violations_after_late_play(Duration decodable_delay) {
+    constexpr RunTime t0 = 9900ms;
+    start_run();
+    play_track(high, 0s, t0);
+    const SequenceNumber sequence = get_track_sequence(high, t0);
+    for (std::uint8_t index = 0; index < data_stripe_count; ++index)
+      get_node(player).record_receive(t0 + decodable_delay, edge, create_stripe({sequence, index}));
+    play_payload(player, t0 + 1200ms, sequence, get_track_payload(high, t0));
+    return count_violations_after_lowering();
+  }
+
+  // One stripe comes from `fog_node`, and `direct_count` come from the edge.
+  void start_with_sources(NodeIndex fog_node, std::uint32_t direct_count) {
+    start_run();
+    trace_message(
+        player, 1s, Direction::sent, fog_node,
+        SubscriptionUpdate{.session_id = 1, .ticket = Ticket{.stripe_index = get_parity_index(1)}});
+    trace_message(player, 1s, Direction::received, fog_node,
+                  SubscriptionStatus{.state = SubscriptionState::accepted, .session_id = 1});
+    const StripeMask mask = (1U << direct_count) - 1;
+    trace_message(player, 1s, Direction::sent, edge, PlayerUpdate{.direct_mask = mask});
+    trace_message(player, 1s, Direction::received, edge,
+                  EdgeStatus{.is_admitted = true, .direct_mask = mask});
+    play_track(high, 0s, 8s);
+  }
+  // The player takes the offer at 10.2 s.
+  int count_violations_after_offer(RunTime offer_time, Duration retry_after) {
+    trace_message(player, offer_time, Direction::received, edge,
+                  TrackSwitch{.previous_track_id = high,
+                              .status = {.retry_after = retry_after, .track_id = low}});
+    play_track(high, 8s, 10s);
+    trace_message(player, 10200ms, Direction::sent, edge, PlayerUpdate{.track_id = low});
+    return count_violations_after_lowering();
+  }
+
+ private:
+  int count_violations_after_lowering() {
+    play_track(low, 10s, 22s);
+    play_track(high, 22s, end_time);
+    return find_violations()["rendition_lowered"];
+  }
+};
+
+TEST_F(ShortageTest, ADelayCountsOnlyIfTheChunkBecameDecodableAfterHalfTheDeadline) {
+  EXPECT_EQ(count_violations_after_late_play(200ms), 1);
+  EXPECT_EQ(count_violations_after_late_play(1000ms), 1);
+  EXPECT_EQ(count_violations_after_late_play(1001ms), 0);
+}
+
+TEST_F(ShortageTest, TheRefusalInAnOfferCountsForAPlayerThatLacksALostStripe) {
+  start_with_sources(fog, 19);
+  EXPECT_EQ(count_violations_after_offer(9500ms, 100ms), 0);
+}
+
+TEST_F(ShortageTest, AnOfferWithoutARefusalDoesNotCount) {
+  start_with_sources(fog, 19);
+  EXPECT_EQ(count_violations_after_offer(9500ms, 0ms), 1);
+}
+
+TEST_F(ShortageTest, TheRefusalInAnOfferDoesNotCountWithoutALostSource) {
+  start_with_sources(second_fog, 18);
+  EXPECT_EQ(count_violations_after_offer(9500ms, 1s), 1);
+}
+
+TEST_F(ShortageTest, TheRefusalInAnOfferDoesNotCountIfTheOtherSourcesSuffice) {
+  start_with_sources(fog, 20);
+  EXPECT_EQ(count_violations_after_offer(9500ms, 1s), 1);
+}
+
+TEST_F(ShortageTest, ASlowedSourceIsLostOnlyWhileAChunkWaitsForItsStripe) {
+  description.nodes[second_fog].slowdowns = {{9s, 20s, 0.1}};
+  for (const bool has_stalled_chunk : {false, true}) {
+    start_with_sources(second_fog, 19);
+    if (has_stalled_chunk)
+      get_node(player).record_receive(9200ms, edge, create_stripe({get_sequence(91), 0}));
+    EXPECT_EQ(count_violations_after_offer(9500ms, 1s), has_stalled_chunk ? 0 : 1);
+  }
+}
+
+TEST_F(ShortageTest, TheRefusalInAnOfferCountsForALaterLossOnlyWhileItIsInForce) {
+  start_with_sources(fog, 19);
+  EXPECT_EQ(count_violations_after_offer(8500ms, 2s), 0);
+  start_with_sources(fog, 19);
+  EXPECT_EQ(count_violations_after_offer(8500ms, 400ms), 1);
+}
+
 TEST_F(RenditionTest, PermitsLoweringForAsLongAsTheLinkIsSlow) {
   description.nodes[player].slowdowns = {{9s, never, 0.07}};
   start_run();
