@@ -139,7 +139,8 @@ def judge_report(report: Table, severe: bool) -> Outcome:
     may_be_late = severe or are_only_slow_lines_late(report)
     for entry in report["violation_details"] + liveness["violation_details"]:
         if entry["promise"] != "timeliness" or not may_be_late:
-            example = " ".join(f"{key}={value}" for key, value in entry["examples"][0].items())
+            fields = entry["examples"][0]
+            example = " ".join(f"{key}={fields[key]}" for key in fields if key != "evidence")
             outcome.failures[entry["rule"]] = f"x{entry['count']} {example}"
     if not severe and admitted_count == 0:
         outcome.failures["nobody_admitted"] = ""

@@ -31,9 +31,13 @@ class AdmissionChecker {
   }
 
  private:
-  void add_violation(std::string_view rule, RunTime time, NodeIndex node, std::string detail) {
+  void add_violation(std::string_view rule, RunTime time, NodeIndex node, std::string detail,
+                     std::optional<NodeIndex> affected_player = std::nullopt) {
     record_.violations.add_violation(Promise::admission, rule,
-                                     {.time = time, .node = node, .detail = std::move(detail)});
+                                     {.time = time,
+                                      .node = node,
+                                      .detail = std::move(detail),
+                                      .affected_player = affected_player});
   }
 
   // The last session of `player` that began by `time`, or nullptr.
@@ -211,7 +215,8 @@ class AdmissionChecker {
                                 withdrawal.is_announced ? "revoked" : "stopped"),
                     withdrawal.time, withdrawal.server,
                     fmt::format("{} of player {}, although {}", stripe_count, withdrawal.player,
-                                withdrawal.violation_reason));
+                                withdrawal.violation_reason),
+                    withdrawal.player);
     }
   }
 
@@ -230,7 +235,8 @@ class AdmissionChecker {
         add_violation(
             "join_took_withdrawn_room", acceptance.time, withdrawal.server,
             fmt::format("player {} joined while player {} lacked what it lost at {:.3f} s",
-                        acceptance.player, withdrawal.player, to_seconds(withdrawal.time)));
+                        acceptance.player, withdrawal.player, to_seconds(withdrawal.time)),
+            withdrawal.player);
       }
     }
   }

@@ -9,6 +9,7 @@
 #include "testing/checker/fit_model.h"
 #include "testing/checker/packet_reader.h"
 #include "testing/checker/play_timer.h"
+#include "testing/checker/player_history.h"
 #include "testing/checker/player_supply.h"
 #include "testing/checker/sender_recorder.h"
 #include "testing/checker/stripe_keys.h"
@@ -59,6 +60,7 @@ struct Process {
   EdgeContacts contacts;
   PlayerSupply supply;
   PlayTimer timer;
+  PlayerHistory history;
   TrackMap<PlayerTrack> tracks;
   TrackId track;          // Of the chunks and skips that it releases now.
   RunTime switch_time{};  // When `track` last changed.
@@ -194,8 +196,11 @@ class PlayerRecorder final : public SenderRecorder {
     const DeliveryTimes delivery = process_->supply.get_delivery_times(now, track, chunk.sequence);
     const bool is_counted = try_add_delay(now, record, t0);
     // The time for which the player holds a decodable chunk is no evidence of a shortage.
-    if (is_counted && delivery.decodable_time - t0 > shard_.description.playout_deadline / 2)
-      process_->shortage_time = now;
+    if (is_counted && delivery.decodable_time - t0 > shard_.description.playout_deadline / 2) {
+      add_shortage({now, PlayerEventKind::late_chunk_ms, delivery.last_sender,
+                    static_cast<std::uint32_t>(to_milliseconds(delivery.decodable_time - t0))});
+    }
+    if (track > record.get_admitted_track()) process_->history.retain_events(now);
     process_->timer.add_play({.t0 = t0,
                               .input_end_time = input_end_time,
                               .admission_time = record.admission_time.value_or(now),
@@ -228,7 +233,8 @@ class PlayerRecorder final : public SenderRecorder {
       record_admission(now);
       enter_segment(now, process_->session).skips.push_back(std::move(skip));
     }
-    process_->shortage_time = now;
+    add_shortage({now, PlayerEventKind::skip, 0, sequence.get_index()});
+    process_->history.retain_events(now);
   }
 
   // It belongs to the latest segment of `track` that has released an earlier chunk.
@@ -290,6 +296,11 @@ class PlayerRecorder final : public SenderRecorder {
   void trace_event(TraceEvent event) {
     event.node = node_;
     shard_.trace.write_event(event);
+  }
+
+  void add_shortage(const PlayerEvent& event) {
+    process_->shortage_time = event.time;
+    process_->history.add_event(event);
   }
 
   [[nodiscard]] bool is_edge(NodeIndex index) const {
@@ -477,6 +488,7 @@ class PlayerRecorder final : public SenderRecorder {
   void copy_evidence(SessionRecord& session) {
     session.player_id = process_->player_id;
     session.source_ends = PackedList<SourceEnd>::pack_elements(process_->supply.take_source_ends());
+    session.events = process_->history.take_events();
     session.packets = process_->contacts.get_retained_packets();
     copy_reported_gap(enter_segment(session.end_time, session));
     const PlayerTrack& track = process_->tracks[process_->track];
@@ -592,6 +604,7 @@ class PlayerRecorder final : public SenderRecorder {
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
     if (update.player_id != process_->player_id) record_account_change(now);
     check_offer_refusal(now);
+    process_->history.add_update(now, edge, update);
     if (process_->is_outside_rollout &&
         (update.is_leaving || update.player_id != process_->player_id)) {
       record_undeclared_absence(now);
@@ -626,8 +639,9 @@ class PlayerRecorder final : public SenderRecorder {
     if (contacts.add_status(now, edge, status, shard_.description.grace_period)) {
       trace_event(
           {.time = now, .event = "refusal", .peer = edge, .value = status.retry_after.count()});
-      process_->shortage_time = now;
+      add_shortage({now, PlayerEventKind::direct_refusal, edge, count_stripes(status.direct_mask)});
     }
+    process_->history.add_status(now, edge, status);
     if (status.track_id == contacts.get_requested_track(edge)) {
       process_->supply.set_direct_stripes(now, edge, status.track_id,
                                           status.direct_mask & contacts.get_requested_mask(edge));
@@ -655,7 +669,11 @@ class PlayerRecorder final : public SenderRecorder {
 
   void handle_message(RunTime now, NodeIndex edge, const TrackSwitch& message) {
     record_latest_sequence(now, edge, message.status);
-    if (message.status.retry_after == 0us) return;
+    const bool has_refusal = message.status.retry_after > 0us;
+    process_->history.add_event(
+        {now, has_refusal ? PlayerEventKind::offer_with_refusal : PlayerEventKind::offer, edge,
+         message.status.track_id.value});
+    if (!has_refusal) return;
     process_->offer_refusal = {message.previous_track_id, now + message.status.retry_after};
     check_offer_refusal(now);
   }
@@ -679,7 +697,8 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void handle_message(RunTime now, NodeIndex edge, const RepairRefusal& refusal) {
-    process_->shortage_time = now;
+    add_shortage({now, PlayerEventKind::repair_refusal, edge,
+                  static_cast<std::uint32_t>(refusal.sequences.size())});
     record_named_chunk(now, refusal.track_id, refusal.expired_sequence);
     for (const SequenceNumber sequence : refusal.sequences) {
       trace_event({.time = now,
@@ -695,6 +714,8 @@ class PlayerRecorder final : public SenderRecorder {
   // The first use of a ticket starts a subscription; its repetitions only probe the node.
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionUpdate& update) {
     check_offer_refusal(now);
+    if (update.ticket && process_->supply.is_subscription_live(update.session_id))
+      process_->history.add_event({now, PlayerEventKind::fog_silent, fog, update.session_id});
     process_->supply.add_subscription_update(now, fog, update);
     if (update.is_leaving) {
       trace_event({.time = now, .event = "unsubscribe", .peer = fog, .value = update.session_id});
@@ -709,6 +730,12 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionStatus& status) {
+    if (status.state != SubscriptionState::accepted &&
+        process_->supply.is_subscription_live(status.session_id)) {
+      process_->history.add_event(
+          {now, PlayerEventKind::fog_withdrawal, fog, static_cast<std::uint32_t>(status.state)});
+      process_->history.retain_events(now);
+    }
     process_->supply.add_subscription_status(now, fog, status);
     shard_.record_span_receipts(now, node_, status.index_records);
   }

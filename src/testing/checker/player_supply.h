@@ -52,6 +52,9 @@ class PlayerSupply {
   void archive_deliveries() { archived_deliveries_ = std::exchange(deliveries_, {}); }
   // A stripe that was no repair has arrived on the subscription.
   void confirm_subscription(RunTime now, std::uint8_t session_id);
+  [[nodiscard]] bool is_subscription_live(std::uint8_t session_id) const {
+    return live_sessions_[session_id];
+  }
   // The track of the last ticket that was used with `session_id`.
   [[nodiscard]] TrackId get_subscription_track(std::uint8_t session_id) const {
     return session_tickets_[session_id].track;

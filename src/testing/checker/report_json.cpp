@@ -10,6 +10,7 @@
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 #include "testing/checker/timing_json.h"
+#include "testing/checker/violation_json.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -385,28 +386,6 @@ Json create_excuse_json(const ExcuseCounts& excuses) {
           {"chunks_of_resumed_track", excuses.resumed_track_chunk_count}};
 }
 
-Json create_violation_details(const ViolationLog& violations) {
-  Json rules = Json::array();
-  for (const RuleViolations& entry : violations.rules) {
-    Json examples = Json::array();
-    for (const ViolationExample& example : entry.examples) {
-      Json& json = examples.emplace_back(Json{{"t_s", to_seconds(example.time)}});
-      if (example.node) json["node"] = *example.node;
-      if (example.track.value != 0) json["track"] = example.track.value;
-      if (example.sequence.is_set()) {
-        json["sequence"] =
-            fmt::format("{}:{}", example.sequence.get_epoch(), example.sequence.get_index());
-      }
-      if (!example.detail.empty()) json["detail"] = example.detail;
-    }
-    rules.push_back({{"promise", get_promise_name(entry.promise)},
-                     {"rule", entry.rule},
-                     {"count", entry.count},
-                     {"examples", examples}});
-  }
-  return rules;
-}
-
 }  // namespace
 
 Json create_report_json(const RunDescription& description, const Record& record,
@@ -482,12 +461,13 @@ Json create_report_json(const RunDescription& description, const Record& record,
     report["violations"][std::string{promise_names[index]}] =
         record.violations.get_count(static_cast<Promise>(index));
   }
-  report["violation_details"] = create_violation_details(record.violations);
+  report["violation_details"] = create_violation_details(description, record, record.violations);
   report["excused"] = create_excuse_json(record.excuses);
-  report["liveness"] = {{"start_s", to_seconds(liveness.start_time)},
-                        {"checked_players", liveness.checked_count},
-                        {"violations", liveness.violations.get_count(Promise::liveness)},
-                        {"violation_details", create_violation_details(liveness.violations)}};
+  report["liveness"] = {
+      {"start_s", to_seconds(liveness.start_time)},
+      {"checked_players", liveness.checked_count},
+      {"violations", liveness.violations.get_count(Promise::liveness)},
+      {"violation_details", create_violation_details(description, record, liveness.violations)}};
   report["groups"] = Json::array();
   for (const Audience& group : groups) {
     Json& row = report["groups"].emplace_back(group.to_json(description));

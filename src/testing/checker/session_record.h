@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <string_view>
 #include <vector>
 
 #include "base/stripes.h"
@@ -137,6 +139,54 @@ struct SourceEnd {
   }
 };
 
+// docs/promises.md describes the value of each.
+enum class PlayerEventKind : std::uint8_t {
+  join,
+  played_track,
+  home_edge,
+  requested_track,
+  admitted_track,
+  switch_reason,
+  rate_limit_kbps,
+  downlink_kbps,
+  fog_stripes,
+  direct_requested,
+  direct_granted,
+  surge,
+  direct_refusal,
+  repair_refusal,
+  offer,
+  offer_with_refusal,
+  fog_silent,
+  fog_withdrawal,
+  late_chunk_ms,
+  skip
+};
+inline constexpr std::array<std::string_view, 20> player_event_names{
+    "join",           "played_track",     "home_edge",       "requested_track",
+    "admitted_track", "switch_reason",    "rate_limit_kbps", "downlink_kbps",
+    "fog_stripes",    "direct_requested", "direct_granted",  "surge",
+    "direct_refusal", "repair_refusal",   "offer",           "offer_with_refusal",
+    "fog_silent",     "fog_withdrawal",   "late_chunk_ms",   "skip"};
+static_assert(player_event_names.size() == static_cast<std::size_t>(PlayerEventKind::skip) + 1);
+
+// Evidence for the report. No rule reads it.
+struct PlayerEvent {
+  RunTime time{};
+  PlayerEventKind kind{};
+  NodeIndex peer = 0;  // Node 0 is an origin, so it means none.
+  std::uint32_t value = 0;
+  std::uint32_t count = 1;  // Of the merged events.
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.time);
+    visit(2, self.kind);
+    visit(3, self.peer);
+    visit(4, self.value);
+    visit(5, self.count);
+  }
+};
+
 // `grant_id` is the index of a direct stripe, or the session id of a subscription.
 constexpr std::uint32_t get_grant_mask(std::uint8_t grant_id) { return 1U << (grant_id % 32); }
 
@@ -216,6 +266,7 @@ struct SessionRecord {
   std::optional<std::uint32_t> match_serial;  // From PlayerUpdate, or else from the admission.
   SessionEnd end_cause = SessionEnd::exit;
   SessionEnd previous_end_cause = SessionEnd::exit;  // Of the node's previous session.
+  PackedList<PlayerEvent> events;
 
   [[nodiscard]] Account get_account() const { return {node, account_index}; }
   [[nodiscard]] TrackId get_admitted_track() const { return segments.front().track; }
@@ -250,6 +301,7 @@ struct SessionRecord {
     visit(23, self.fog_play_time);
     visit(24, self.undeclared_absence);
     visit(25, self.match_serial);
+    visit(26, self.events);
   }
 };
 

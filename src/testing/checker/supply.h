@@ -5,6 +5,9 @@
 
 namespace fogrelay::checker {
 
+[[nodiscard]] constexpr std::string_view get_outage_name(OutageKind kind) {
+  return std::array{"crash", "pause", "partition"}.at(static_cast<std::size_t>(kind));
+}
 [[nodiscard]] std::vector<NodeIndex> list_edges(const RunDescription& description);
 // True if the node is crashed, frozen or cut off from all roles at every time in [start, end].
 [[nodiscard]] bool is_failed_throughout(const NodeDescription& node, RunTime start, RunTime end);

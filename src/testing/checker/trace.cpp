@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "testing/checker/supply.h"
+
 namespace fogrelay::checker {
 namespace {
 
@@ -78,9 +80,7 @@ void write_description_trace(const RunDescription& description,
                          node.configured_cap.bits_per_second, node.true_cap.bits_per_second,
                          node.group_index, node.viewer_index);
     for (const Outage& outage : node.outages) {
-      constexpr std::array kind_names{"crash", "pause", "partition"};
-      faults << fmt::format("{},{},{},{},{}\n", index,
-                            kind_names.at(static_cast<std::size_t>(outage.kind)),
+      faults << fmt::format("{},{},{},{},{}\n", index, get_outage_name(outage.kind),
                             outage.start.count(), format_end_time(outage.end),
                             outage.from_role ? get_role_name(*outage.from_role) : "");
     }

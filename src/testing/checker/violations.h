@@ -37,7 +37,8 @@ struct ViolationExample {
   std::optional<NodeIndex> node;
   SequenceNumber sequence;
   std::string detail;
-  TrackId track;  // Of `sequence`.
+  TrackId track;                             // Of `sequence`.
+  std::optional<NodeIndex> affected_player;  // If `node` is a server.
 
   auto operator<=>(const ViolationExample&) const = default;
   static void visit_fields(auto& self, auto&& visit) {
@@ -46,6 +47,7 @@ struct ViolationExample {
     visit(3, self.sequence);
     visit(4, self.detail);
     visit(5, self.track);
+    visit(6, self.affected_player);
   }
 };
 

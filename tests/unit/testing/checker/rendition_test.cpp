@@ -4,6 +4,7 @@
 namespace fogrelay::checker {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Track 1 has half the rate of track 0, so its chunk n covers chunks 2n and 2n + 1 of track 0.
@@ -324,6 +325,23 @@ TEST_F(ShortageTest, TheRefusalInAnOfferCountsForAPlayerThatLacksALostStripe) {
 TEST_F(ShortageTest, AnOfferWithoutARefusalDoesNotCount) {
   start_with_sources(fog, 19);
   EXPECT_EQ(count_violations_after_offer(9500ms, 0ms), 1);
+}
+
+TEST_F(ShortageTest, AViolationListsThePlayersEventsAroundIt) {
+  start_with_sources(fog, 19);
+  trace_message(
+      player, 9s, Direction::sent, fog,
+      SubscriptionUpdate{.session_id = 1, .ticket = Ticket{.stripe_index = get_parity_index(1)}});
+  trace_message(player, 9100ms, Direction::sent, edge,
+                PlayerUpdate{.is_home = true, .fog_stripe_count = 7, .max_rate = {40'000}});
+  ASSERT_EQ(count_violations_after_offer(9500ms, 0ms), 1);
+  const auto& evidence = json["violation_details"][0]["examples"][0]["evidence"];
+  EXPECT_THAT(evidence["nodes"], ElementsAre("player 6 of site 0, 1000 kbps, group 0"));
+  EXPECT_THAT(
+      evidence["player_events"],
+      ElementsAre("-0.050 join 0", "0.300 played_track 0", "9.000 fog_silent 1, node 4",
+                  "9.100 home_edge 0, node 1", "9.100 rate_limit_kbps 40, node 1",
+                  "9.100 fog_stripes 7, node 1", "9.500 offer 1, node 1", "10.300 played_track 1"));
 }
 
 TEST_F(ShortageTest, TheRefusalInAnOfferDoesNotCountWithoutALostSource) {

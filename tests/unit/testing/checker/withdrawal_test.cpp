@@ -273,6 +273,20 @@ TEST_F(WithdrawalTest, AFogNodeMayEndASubscriptionOnlyIfItsUplinkNoLongerCarries
   EXPECT_EQ(json["excused"]["stripes_shed_by_fog_nodes"], 1);
 }
 
+TEST_F(WithdrawalTest, ARevocationsEvidenceDescribesTheServerAndThePlayer) {
+  description.nodes[fog].slowdowns = {{8s, never, 0.5}};
+  stop_subscription(SubscriptionState::ending);
+  ASSERT_EQ(find_violations("admission"), (RuleCounts{{"fog_stripe_revoked", 1}}));
+  const auto rule = std::ranges::find(json["violation_details"], "fog_stripe_revoked",
+                                      [](const auto& entry) { return entry["rule"]; });
+  const auto& evidence = (*rule)["examples"][0]["evidence"];
+  EXPECT_THAT(
+      evidence["nodes"],
+      testing::ElementsAre("fog 4 of site 0, 8000 kbps, declared 8000 kbps; slowdown from 8.000 s",
+                           "player 6 of site 0, 0 kbps, group 0"));
+  EXPECT_THAT(evidence["player_events"], testing::Contains("-1.050 join 0"));
+}
+
 TEST_F(WithdrawalTest, OnlyItsOwnRevocationTakesAFogNodeOutOfService) {
   for (const NodeIndex node : {fog, second_fog}) {
     description.commands = {{8s, ControlKind::revoke_nodes, false, {{node}}}};
