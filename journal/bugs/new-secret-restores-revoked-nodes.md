@@ -1,14 +1,24 @@
-# A cluster secret that is replaced without a rotation discards the revocations of nodes and accounts.
+# A cluster secret that was replaced without a rotation discarded the revocations of nodes and accounts.
 
-Status: open. Area: Access.
+Status: fixed. Area: Access.
 
 **Found by** a tester, with the [same fault for operators](new-secret-restores-revoked-operator.md). `status` no longer listed the revoked node. Release 0.4.0 kept that revocation, but not those of accounts.
 
-**Cause.** Servers discard the controls of another secret, and enrolment codes and viewer tokens do not depend on that secret.
+**Cause.** Servers discarded the controls of another secret, and enrolment codes and viewer tokens do not depend on that secret. A server could not tell this case from a
+[reused machine](reused-machine-keeps-foreign-controls.md), whose node ids belong to another fleet.
 
-**Why it stays.** No fix was attempted. A server cannot tell this case from a [reused machine](reused-machine-keeps-foreign-controls.md), whose node ids belong to another fleet. The error message
-and the manual now ask the operator to repeat the revocations.
+**Fix.** The key directory lists its secrets in `cluster_secret_history`, and a new `cluster_secret` names those that it replaces. A server whose controls belong to one of them keeps all but
+the site list, and an origin signs them again. The ids of accounts derive from the secret, so each server derives them again from the names in its audit log. A directory of 0.4.0 has no history,
+and its new secret replaces any other.
 
-**Left to try.** Record the enrolment public key in `controls-owner`, and keep the revoked nodes while it is the same.
+| Option | Verdict |
+|---|---|
+| Compare the enrolment public key | A ring has it only after a rotation, and it changes with `enrolment_secret` |
+| A further key file on each machine | An operator who copies `cluster_secret` by hand would omit it |
+| **A comment line in `cluster_secret`** | Chosen. It travels with the secret, and 0.4.0, which rejects unknown keys, still reads the file |
+| Keep the old secret on disk, for the ids | The secret may have been replaced because it leaked |
 
-**Test.** None.
+**Limit.** Origins never get the names of accounts, so they cannot sign the converted revocations. A server that was down during `revoke-accounts`, or is new, lacks them until the command is
+repeated. `status` asks for that, with "No origin has signed the controls".
+
+**Tests.** `ControlFileTest.ReplacedSecretKeepsTheRevocationsOfNodesAndAccounts` and `test_replaced_cluster_secret_keeps_the_revocations`.

@@ -7,7 +7,7 @@ Status: fixed. Area: Access.
 **Cause.** Servers [discard the controls of another secret](reused-machine-keeps-foreign-controls.md), but `keys/operators` kept the revoked key.
 
 **Fix.** When `configure` or `keygen` generates a cluster secret, it moves the operators to `keys/operators-of-previous-secret` and says so. The key directory does not
-know who is revoked, so all credentials end. [Revoked nodes and accounts](new-secret-restores-revoked-nodes.md) remain open.
+know who is revoked, so all credentials end. [Revoked nodes and accounts](new-secret-restores-revoked-nodes.md) have their own fix.
 
 **Cost.** Each operator needs a new credential after such a replacement.
 

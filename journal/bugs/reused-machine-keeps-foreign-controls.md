@@ -9,7 +9,7 @@ Status: fixed. Area: Operation.
 **Fix.** `controls-owner` names the cluster's first public key and the server. A server renames another cluster's controls, and ends another site's drain. Signatures could not
 decide it: a site rightly keeps controls whose key has been retired.
 
-**Cost.** A cluster whose secret is replaced without a rotation is a new one, so its revocations must be repeated. Those of accounts were already lost then. A directory that only 0.4.0
+**Cost.** A cluster whose secret was replaced without a rotation [lost its revocations](new-secret-restores-revoked-nodes.md), until a later fix. A directory that only 0.4.0
 has used names no owner, and belongs to the first server that starts with it.
 
 **Test.** `ReusedDirectoryKeepsNoDrainOfAnotherSiteAndNoControlOfAnotherCluster`.

@@ -258,3 +258,21 @@ def test_rotation_retires_the_fog_tokens_of_a_replaced_enrolment_secret(start_cl
     assert "retired the earlier fog tokens" in result.stderr
     wait_for_log(cluster.start_fog_node(token=old_token).process, "refuses the token")
     assert "fog tokens" not in rotate_cluster_keys(cluster, operator).stderr
+
+
+def test_replaced_cluster_secret_keeps_the_revocations(start_cluster) -> None:
+    options = ["--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0]
+    cluster = start_cluster(*options)
+    Operator(cluster).send_control("revoke-nodes", 777)
+    Operator(cluster).send_control("revoke-accounts", "unpaid")
+    expected_controls = Operator(cluster).get_summary()["controls"]
+    stop_process(cluster.process)
+    for name in ("cluster_secret", "signing_seed"):
+        (cluster.directory / "keys" / name).unlink()
+    shutil.rmtree(cluster.directory / "data" / "origin-0" / "log")  # It has the old signatures.
+    cluster = start_cluster(*options, directory=cluster.directory)
+    assert Operator(cluster).get_summary()["controls"] == expected_controls
+    node = cluster.start_fog_node(token=cluster.issue_token("fog", "--node-id", 777))
+    wait_for_log(node.process, "revoked")
+    player = cluster.start_player(token=cluster.issue_token("viewer", "--subject", "unpaid"))
+    wait_for_log(player.process, "revoked")

@@ -81,20 +81,32 @@ void write_control_file(const fs::path& state_directory, const ControlState& sta
   remove_migrated_files(state_directory);
 }
 
-void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys,
-                           ServerName server) {
+void adopt_stored_controls(const fs::path& state_directory, const KeyRing& keys, ServerName server,
+                           const std::vector<std::string>& replaced_secrets) {
   const fs::path owner_path = state_directory / owner_file_name;
   const fs::path path = state_directory / controls_file_name;
   const std::string cluster_text =
       format_key(keys.get_generations().front().certificate.server_public_key);
-  const std::string owner_text = fmt::format("{}\n{}\n", cluster_text, format_server_name(server));
+  const std::string server_line = fmt::format("\n{}\n", format_server_name(server));
+  const std::string owner_text = cluster_text + server_line;
   const std::string stored_text =
       exists(owner_path) ? posix::read_text_file(owner_path, max_control_file_size) : "";
   if (stored_text == owner_text) return;
-  // A damaged file proves no other owner.
+  // A damaged file proves no other owner, and 0.4.0 wrote none.
   const std::string stored_cluster_text = stored_text.substr(0, stored_text.find('\n'));
-  const bool is_foreign = parse_key(stored_cluster_text) && stored_cluster_text != cluster_text;
-  if (exists(path) && is_foreign) {
+  const bool has_owner = parse_key(stored_cluster_text).has_value();
+  const bool is_replaced =
+      stored_cluster_text != cluster_text &&
+      std::ranges::any_of(replaced_secrets, [&](const std::string& text) {
+        return !has_owner || text == stored_cluster_text || text == unknown_secret_text;
+      });
+  const bool is_foreign = has_owner && stored_cluster_text != cluster_text && !is_replaced;
+  if (exists(path) && is_replaced) {
+    ControlState state = read_control_file(state_directory, &keys);
+    state.controls.is_draining &= stored_text.empty() || stored_text.ends_with(server_line);
+    write_control_file(state_directory, rekey_controls(std::move(state), state_directory, keys));
+    spdlog::warn("the cluster secret has been replaced; the stored controls stay in force");
+  } else if (exists(path) && is_foreign) {
     const fs::path new_path = state_directory / "controls-of-another-cluster.json";
     rename(path, new_path);
     spdlog::warn("the stored controls belong to another cluster secret, and are now in {}",

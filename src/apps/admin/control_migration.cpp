@@ -1,5 +1,7 @@
 #include "apps/admin/control_migration.h"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_file.h"
 #include "control/control_basis.h"
@@ -47,6 +49,7 @@ std::vector<ControlRequest> read_history(const std::filesystem::path& state_dire
       json["action"] = entry.at("action");
       ControlRequest& request = history.emplace_back(json.get<ControlRequest>());
       request.time = time;
+      request.version = entry.value("version", std::uint64_t{0});
       if (keys != nullptr) add_account_ids(request, *keys);
     } catch (const std::exception&) {
       return;  // The entry is a query or a rotation.
@@ -128,6 +131,46 @@ ControlState migrate_controls(const nlohmann::json& json,
     restore_matches(state, parse_state(matches), history);
   }
   return overflow_state ? merge_states(std::move(state), *overflow_state) : state;
+}
+
+ControlState rekey_controls(ControlState state, const std::filesystem::path& state_directory,
+                            const KeyRing& keys) {
+  constexpr std::string_view viewer_prefix = "revoked_viewers/";
+  const auto format_key = [&](std::uint64_t id) { return fmt::format("{}{}", viewer_prefix, id); };
+  const std::set<std::uint64_t> old_ids = std::exchange(state.controls.revoked_viewer_ids, {});
+  std::set<std::uint64_t> revocation_versions;
+  for (const std::uint64_t id : old_ids)
+    revocation_versions.insert(get_version(state.versions, format_key(id)));
+  std::erase_if(state.versions, [&](const auto& entry) {
+    return entry.first.starts_with(viewer_prefix) || entry.first == "site_list";
+  });
+  state.controls.site_list.clear();
+  state.site_list_time = 0;
+  const std::vector<ControlRequest> history = read_history(state_directory, &keys);
+  // These requests have arrived only through other servers, or 0.4.0 has logged no version for
+  // them. Each may have repeated any earlier revocation.
+  std::set<std::uint64_t> unlogged_versions = revocation_versions;
+  for (const ControlRequest& request : history) unlogged_versions.erase(request.version);
+  for (const ControlRequest& request : history) {
+    const bool is_in_force =
+        request.action == revoke_accounts &&
+        (revocation_versions.contains(request.version) ||
+         unlogged_versions.upper_bound(request.version) != unlogged_versions.end());
+    for (const std::uint64_t id : request.ids) {
+      if (is_in_force) {
+        state.controls.revoked_viewer_ids.insert(id);
+        state.versions[format_key(id)] = std::max<std::uint64_t>(request.version, 1);
+      } else if (request.action == restore_accounts) {
+        state.controls.revoked_viewer_ids.erase(id);
+        state.versions.erase(format_key(id));
+      }
+    }
+  }
+  if (const std::size_t count = state.controls.revoked_viewer_ids.size(); count < old_ids.size()) {
+    spdlog::warn("the audit log names only {} of {} revoked accounts; repeat revoke-accounts",
+                 count, old_ids.size());
+  }
+  return state;
 }
 
 void remove_migrated_files(const std::filesystem::path& state_directory) {

@@ -1,4 +1,5 @@
-// Reads the controls that releases 0.1.0 to 0.3.0 stored, also after a rollback among them.
+// Reads the controls that releases 0.1.0 to 0.3.0 stored, also after a rollback among them, and
+// those of a replaced cluster secret.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +13,12 @@ namespace fogrelay::admin {
 [[nodiscard]] ControlState migrate_controls(const nlohmann::json& json,
                                             const std::filesystem::path& state_directory,
                                             const KeyRing* keys);
+// Converts `state`, which is of a cluster secret that `keys` has replaced without a rotation. It
+// drops the site list, whose signature is void. The ids of accounts derive from the secret, so the
+// revoked ones are derived again from the names in the audit log.
+[[nodiscard]] ControlState rekey_controls(ControlState state,
+                                          const std::filesystem::path& state_directory,
+                                          const KeyRing& keys);
 // Call it once the result of migrate_controls is stored. Throws std::system_error.
 void remove_migrated_files(const std::filesystem::path& state_directory);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <iterator>
 #include <sstream>
 
 #include "apps/config/cluster_config.h"
@@ -11,6 +12,8 @@
 
 namespace fogrelay::config {
 namespace {
+
+constexpr std::string_view replaced_secrets_prefix = "# Replaces: ";
 
 template <typename Array>
 Array read_base64url(const config_file::ConfigTable& table, std::string_view key) {
@@ -116,6 +119,19 @@ std::string format_key_ring(const KeyRing& ring) {
     }
   }
   return text;
+}
+
+std::string format_replaced_secrets(const std::vector<std::string>& key_texts) {
+  if (key_texts.empty()) return "";
+  return fmt::format("{}{}\n", replaced_secrets_prefix, fmt::join(key_texts, " "));
+}
+
+std::vector<std::string> parse_replaced_secrets(std::string_view text) {
+  const std::size_t offset = text.find(replaced_secrets_prefix);
+  if (offset == std::string_view::npos) return {};
+  text.remove_prefix(offset + replaced_secrets_prefix.size());
+  std::istringstream line{std::string{text.substr(0, text.find('\n'))}};
+  return {std::istream_iterator<std::string>{line}, {}};
 }
 
 std::string format_signing_seeds(const KeyRing& ring) {

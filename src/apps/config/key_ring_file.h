@@ -16,6 +16,11 @@ namespace fogrelay::config {
 [[nodiscard]] KeyRing parse_key_ring(std::string_view text, const Key256& origin_public_key,
                                      const std::vector<Key256>& signing_seeds = {});
 [[nodiscard]] std::string format_key_ring(const KeyRing& ring);
+// The line with which a ring names the secrets that it replaces without a rotation, each by the
+// server_public_key of its first generation. It is a comment, because 0.4.0 rejects unknown keys.
+[[nodiscard]] std::string format_replaced_secrets(const std::vector<std::string>& key_texts);
+// `text` is that of the whole file.
+[[nodiscard]] std::vector<std::string> parse_replaced_secrets(std::string_view text);
 // Omits the seeds of retired generations.
 [[nodiscard]] std::string format_signing_seeds(const KeyRing& ring);
 // True if `ring` has the signing seeds of the active and all later generations.

@@ -4,7 +4,10 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "apps/admin/control_authentication.h"
+#include "apps/admin/control_file.h"
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
 #include "base/random.h"
@@ -19,6 +22,8 @@ namespace {
 constexpr std::string_view key_history_file_name = "deployed_hashes";
 // The public key of the enrolment secret under which the oldest valid fog tokens were issued.
 constexpr std::string_view fog_token_issuer_file_name = "fog_token_issuer";
+// With it, a new secret names those that it replaces, so that servers keep their controls.
+constexpr std::string_view secret_history_file_name = "cluster_secret_history";
 
 std::string read_optional_file(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 16 << 20;
@@ -37,7 +42,7 @@ std::string format_enrolment_public_key(const std::filesystem::path& directory) 
   return config::format_key(derive_enrolment_public_key(secret)) + '\n';
 }
 
-// Servers discard the controls of another cluster secret, including revoke-operator.
+// A server with a new disk has no revoke-operator of a replaced cluster secret.
 void retire_operators(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / admin::operators_file_name;
   const std::string text = read_optional_file(path);
@@ -46,7 +51,7 @@ void retire_operators(const std::filesystem::path& directory) {
   posix::write_text_file(retired_path, text, posix::FileAccess::owner_only);
   posix::write_text_file(path, "", posix::FileAccess::everyone);
   spdlog::warn(
-      "a new cluster_secret discards all revocations, so the operators have moved to {}. Issue new "
+      "a new cluster_secret ends the operators' credentials, so they have moved to {}. Issue new "
       "credentials with `fogrelay token operator`",
       retired_path.string());
 }
@@ -60,6 +65,31 @@ auto parse_key_file(const std::filesystem::path& path, const auto& parse) {
   }
 }
 
+std::vector<std::string> list_earlier_secrets(const std::filesystem::path& directory) {
+  std::istringstream history{read_optional_file(directory / secret_history_file_name)};
+  std::vector<std::string> key_texts;
+  for (std::string line; std::getline(history, line);) {
+    if (config::parse_key(line)) key_texts.push_back(line);
+  }
+  // Release 0.4.0 kept no history.
+  if (key_texts.empty() && std::filesystem::exists(directory / enrolment_secret_file_name))
+    key_texts.emplace_back(admin::unknown_secret_text);
+  return key_texts;
+}
+
+void record_cluster_secret(const std::filesystem::path& directory) {
+  const KeyRing ring =
+      parse_key_file(directory / cluster_secret_file_name,
+                     [](std::string_view text) { return config::parse_key_ring(text, {}); });
+  const std::string line =
+      config::format_key(ring.get_generations().front().certificate.server_public_key) + '\n';
+  const std::filesystem::path path = directory / secret_history_file_name;
+  std::string history = read_optional_file(path);
+  if (history.empty()) history = "# The first server_public_key of each cluster_secret.\n";
+  if (history.find(line) == std::string::npos)
+    posix::write_text_file(path, history + line, posix::FileAccess::owner_only);
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::path& directory) {
@@ -71,10 +101,10 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
   if (std::filesystem::exists(secret_path) && !std::filesystem::exists(seed_path)) {
     throw std::runtime_error(seed_path.string() +
                              " is missing. Restore it from a backup, or delete cluster_secret too, "
-                             "to replace both. That ends the operators' credentials, and you must "
-                             "repeat revoke-nodes and revoke-accounts");
+                             "to replace both. That ends the operators' credentials");
   }
   if (!std::filesystem::exists(secret_path)) retire_operators(directory);
+  const std::vector<std::string> earlier_secrets = list_earlier_secrets(directory);
   std::vector<std::filesystem::path> created_paths;
   const auto add_missing_file = [&](const std::filesystem::path& path, const std::string& text) {
     if (std::filesystem::exists(path)) return;
@@ -89,8 +119,10 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
       !std::filesystem::exists(directory / fog_token_issuer_file_name)) {
     record_fog_token_issuer(directory);
   }
-  add_missing_file(secret_path, config::format_key_ring(*make_key_ring(generate_system_seed(),
-                                                                       read_key_file(seed_path))));
+  const auto ring = make_key_ring(generate_system_seed(), read_key_file(seed_path));
+  add_missing_file(secret_path, config::format_key_ring(*ring) +
+                                    config::format_replaced_secrets(earlier_secrets));
+  record_cluster_secret(directory);
   return created_paths;
 }
 

@@ -70,13 +70,14 @@ std::uint16_t read_web_port(const config_file::ConfigTable& table, const Cluster
 ServerHostOptions read_host_options(const config_file::ConfigTable& table,
                                     const Address& public_address) {
   const std::optional<std::filesystem::path> secret_path = table.find_path("cluster_secret_file");
-  return {.loop_options = {.bind_address = table.find_address("bind").value_or(public_address)},
-          .admin_address = table.find_address("admin_listen"),
-          .state_directory = table.get_path("state_directory"),
-          .operators_path =
-              table.find_path("operators_file")
-                  .value_or(secret_path ? secret_path->parent_path() / admin::operators_file_name
-                                        : "")};
+  return {
+      .loop_options = {.bind_address = table.find_address("bind").value_or(public_address)},
+      .admin_address = table.find_address("admin_listen"),
+      .state_directory = table.get_path("state_directory"),
+      .operators_path =
+          table.find_path("operators_file")
+              .value_or(secret_path ? secret_path->parent_path() / admin::operators_file_name : ""),
+      .replaced_secrets = config::parse_replaced_secrets(table.get_secret("cluster_secret"))};
 }
 
 // The first `deploy` of a cluster leaves a copy of its cluster file on each origin.

@@ -24,6 +24,7 @@ struct ServerHostOptions {
   std::optional<Address> admin_address;
   std::filesystem::path state_directory;
   std::filesystem::path operators_path;
+  std::vector<std::string> replaced_secrets;  // From config::parse_replaced_secrets.
   std::uint32_t first_site_list_version = 0;  // Of the first deployment. Only origins read it.
 };
 

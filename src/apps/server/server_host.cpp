@@ -112,8 +112,10 @@ class ServerHost {
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", format_server_name(name_),
                  format_address(loop_.get_local_address()));
-    if (!options_.state_directory.empty())
-      admin::adopt_stored_controls(options_.state_directory, *config.keys, name_);
+    if (!options_.state_directory.empty()) {
+      admin::adopt_stored_controls(options_.state_directory, *config.keys, name_,
+                                   options_.replaced_secrets);
+    }
     admin::ReplicaHost replica{
         {.server = config,
          .name = name_,

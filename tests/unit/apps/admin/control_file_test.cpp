@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "apps/admin/audit_log.h"
+#include "base/key_text.h"
 #include "base/random.h"
 #include "control/control_basis.h"
 #include "drivers/posix/clock.h"
@@ -232,6 +233,40 @@ TEST_F(ControlFileTest, ReusedDirectoryKeepsNoDrainOfAnotherSiteAndNoControlOfAn
   adopt_stored_controls(directory, *make_key_ring({3}), {Role::edge, 2});
   EXPECT_EQ(read_control_file(directory), ControlState{});
   EXPECT_TRUE(exists(directory / "controls-of-another-cluster.json"));
+}
+
+TEST_F(ControlFileTest, ReplacedSecretKeepsTheRevocationsOfNodesAndAccounts) {
+  ControlState state;
+  const auto execute_request = [&](ControlAction action, const std::string& name, bool is_logged) {
+    ControlRequest request{.action = action, .names = {name}, .time = 1s};
+    add_account_ids(request, *keys);
+    state = record_request(state, request);
+    if (!is_logged) return;
+    audit_log.add_entry({.action = std::string{get_action_name(action)},
+                         .arguments = {{"names", request.names}},
+                         .result = "ok",
+                         .version = find_highest_version(state)});
+  };
+  state = record_request(state, {.action = revoke_nodes, .ids = {7}, .time = 1s});
+  for (const char* name : {"restored", "restored-elsewhere", "revoked"})
+    execute_request(revoke_accounts, name, /*is_logged=*/true);
+  execute_request(restore_accounts, "restored", /*is_logged=*/true);
+  execute_request(restore_accounts, "restored-elsewhere", /*is_logged=*/false);
+  const auto new_keys = make_key_ring({3});
+  const auto replace_secret = [&](std::string_view replaced_secret) {
+    adopt_stored_controls(directory, *keys, {Role::edge, 0});
+    write_control_file(directory, state);
+    adopt_stored_controls(directory, *new_keys, {Role::edge, 0}, {std::string{replaced_secret}});
+    return read_control_file(directory).controls;
+  };
+
+  const std::string old_key_text = format_key(keys->get_active().certificate.server_public_key);
+  for (const std::string_view text : {std::string_view{old_key_text}, unknown_secret_text}) {
+    const Controls controls = replace_secret(text);
+    EXPECT_THAT(controls.revoked_node_ids, ElementsAre(7));
+    EXPECT_THAT(controls.revoked_viewer_ids, ElementsAre(new_keys->derive_viewer_id("revoked")));
+  }
+  EXPECT_EQ(replace_secret(format_key({9})), Controls{});
 }
 
 TEST_F(ControlFileTest, OriginInTheDirectoryOfAnotherClusterIsNew) {
