@@ -172,7 +172,16 @@ void ChunkAssembler::release_chunks(TimePoint now) {
        entry != chunks_.end() && entry->first == get_unready_sequence() && entry->second.header;
        ++entry) {
     record_ready_chunk(now, entry->second);
+    open_held_chunk(entry->second);
   }
+}
+
+// The chunk is in the processor's cache now, and will not be at the end of the hold.
+void ChunkAssembler::open_held_chunk(PendingChunk& chunk) const {
+  const ContentKey* key = stream_.find_received_key(chunk.header->key_id);
+  if (key == nullptr || chunk.content || chunk.shared_chunk) return;
+  chunk.content = open_chunk(chunk.sealed_chunk, *key, chunk.content_buffer);
+  if (chunk.content) get_spare_buffer() = std::exchange(chunk.sealed_chunk, {});
 }
 
 TimePoint ChunkAssembler::estimate_origin_time(const PendingChunk& chunk) const {
@@ -315,7 +324,7 @@ void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) 
 }
 
 void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk) {
-  if (chunk.needs_audit()) return;
+  if (chunk.header || chunk.needs_audit()) return;
   if (verify_stripes(sequence, chunk)) return;
   ++counters_.corrupt_count;
   chunk.audit_state = AuditState::pending;
@@ -348,6 +357,7 @@ bool ChunkAssembler::verify_stripes(SequenceNumber sequence, PendingChunk& chunk
     if (shared_chunk) shared_chunk->set_verified_chunk(chunk.sealed_chunk, get_public_key(*header));
   }
   chunk.header = header;
+  if (!chunk.was_corrupt()) chunk.stripes.release_data();  // An audit's reply would read them.
   stream_.add_verified_chunk(*header);
   cancel_requests(sequence, chunk);
   return true;
@@ -467,8 +477,9 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
   const ContentKey* key = stream_.find_key(header.key_id);
   if (key == nullptr) return false;
   thread_local Bytes buffer;
-  const auto content = chunk.shared_chunk ? chunk.shared_chunk->open_content(*key)
-                                          : open_chunk(chunk.sealed_chunk, *key, buffer);
+  const auto content = chunk.content        ? chunk.content
+                       : chunk.shared_chunk ? chunk.shared_chunk->open_content(*key)
+                                            : open_chunk(chunk.sealed_chunk, *key, buffer);
   if (!content) return false;
 
   const Duration delay = now - estimate_origin_time(chunk);

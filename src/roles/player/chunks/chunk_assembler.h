@@ -131,6 +131,8 @@ class ChunkAssembler {
   // The chunk must be verified.
   [[nodiscard]] TimePoint estimate_origin_time(const PendingChunk& chunk) const;
   void record_ready_chunk(TimePoint now, const PendingChunk& chunk);
+  // Decrypts a verified chunk that waits for a held keyframe, if the player has its key.
+  void open_held_chunk(PendingChunk& chunk) const;
   // Requires !has_released().
   void set_start(SequenceNumber sequence);
   // The first chunk from the next one on that is not known to exist.

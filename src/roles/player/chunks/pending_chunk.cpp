@@ -117,6 +117,11 @@ void StripeBuffer::clear_stripes() {
   shared_chunk_.reset();
 }
 
+void StripeBuffer::release_data() {
+  for (Entry& entry : entries_) entry.offset = entry.size = 0;
+  data_ = Bytes{};
+}
+
 std::vector<std::uint64_t> StripeBuffer::list_fog_nodes() const {
   std::vector<std::uint64_t> node_ids;
   for (const Entry& entry : entries_) {

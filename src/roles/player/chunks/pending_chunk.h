@@ -51,6 +51,8 @@ class StripeBuffer {
   [[nodiscard]] std::vector<std::uint64_t> remove_corrupt(const AuditReply& reply);
   void remove_fog_stripes();
   void clear_stripes();
+  // Frees the stripes' bytes. Afterwards only their indices, count and senders may be read.
+  void release_data();
 
   [[nodiscard]] const StripeSet& get_indices() const { return indices_; }
   [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
@@ -152,6 +154,10 @@ struct PendingChunk {
   std::optional<ChunkHeader> header;  // Set once verified.
   Bytes sealed_chunk;
   std::shared_ptr<SharedChunk> shared_chunk;  // If set, its verified chunk replaces sealed_chunk.
+  // Set if the chunk was decrypted during a keyframe hold. It references content_buffer, which then
+  // replaces sealed_chunk.
+  std::optional<ChunkContent> content;
+  Bytes content_buffer;
   AuditState audit_state = AuditState::none;
   std::optional<TimePoint> audit_retry_time;
 

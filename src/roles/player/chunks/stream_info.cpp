@@ -160,13 +160,14 @@ TimePoint StreamInfo::get_latest_send_time(const EdgeStatus& status) const {
 }
 
 const ContentKey* StreamInfo::find_key(std::uint32_t key_id) {
+  const ContentKey* key = find_received_key(key_id);
+  missing_key_id_ = key == nullptr ? std::optional{key_id} : std::nullopt;
+  return key;
+}
+
+const ContentKey* StreamInfo::find_received_key(std::uint32_t key_id) const {
   const auto entry = std::ranges::find(keys_, key_id, &ContentKey::id);
-  if (entry != keys_.end()) {
-    missing_key_id_.reset();
-    return &*entry;
-  }
-  missing_key_id_ = key_id;
-  return nullptr;
+  return entry == keys_.end() ? nullptr : &*entry;
 }
 
 }  // namespace fogrelay::player

@@ -89,6 +89,8 @@ class StreamInfo {
 
   // Remembers a miss, so that the next update asks for the key.
   [[nodiscard]] const ContentKey* find_key(std::uint32_t key_id);
+  // As find_key, but has no effect on get_missing_key_id.
+  [[nodiscard]] const ContentKey* find_received_key(std::uint32_t key_id) const;
   [[nodiscard]] std::optional<std::uint32_t> get_missing_key_id() const { return missing_key_id_; }
   [[nodiscard]] std::uint32_t get_newest_key_id() const { return newest_key_id_; }
 

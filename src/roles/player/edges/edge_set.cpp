@@ -189,15 +189,23 @@ std::optional<TimePoint> EdgeSet::find_standby_failure_time(TimePoint now) const
   return time;
 }
 
+// Each tick calls it several times, and a browser's driver searches its connections for each edge.
 std::size_t EdgeSet::find_second_edge(TimePoint now) const {
-  const auto get_readiness = [&](std::size_t step) {
-    const EdgeConnection& edge = (*this)[(get_current_index() + step) % size()];
+  using Readiness = std::tuple<bool, bool, bool>;
+  std::size_t best_index = get_current_index();
+  std::optional<Readiness> best_readiness;
+  for (std::size_t step = 1; step < size() && best_readiness != Readiness{true, true, true};
+       ++step) {
+    const std::size_t index = (get_current_index() + step) % size();
+    const EdgeConnection& edge = (*this)[index];
     const Address& address = edge.get_server_address();
-    return std::tuple{step > 0, edge.is_usable(now), edge.get_network().is_connected(address),
-                      edge.get_network().is_reachable(address)};
-  };
-  const auto steps = std::views::iota(std::size_t{0}, size());
-  return (get_current_index() + std::ranges::max(steps, {}, get_readiness)) % size();
+    const Readiness readiness{edge.is_usable(now), edge.get_network().is_connected(address),
+                              edge.get_network().is_reachable(address)};
+    if (readiness <= best_readiness) continue;
+    best_readiness = readiness;
+    best_index = index;
+  }
+  return best_index;
 }
 
 EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
