@@ -399,6 +399,18 @@ def test_dilated_run_waits_for_a_stalled_swarm_and_matches_the_simulator(tmp_pat
     assert 0 < threads["swarm-0"]["socket_s"] < threads["swarm-0"]["waiting_s"]
 
 
+@pytest.mark.real_time
+def test_dilation_rises_from_its_start_value_until_the_last_join(tmp_path):
+    scenario = write_scenario(tmp_path, duration_s=3)
+    options = ["--mode", "sockets", "--time-dilation", "3", "--start-dilation", "1"]
+    exit_code, report = run_bench(tmp_path, scenario, *options)
+    assert_promises_kept(exit_code, report)
+    durations_s = [row["real_s"] - row["held_clock_s"] for row in report["hosts"]["timeline"]]
+    assert durations_s == pytest.approx([2, 3, 3], abs=0.4)
+    result = run_fogrelay("bench", scenario, *options[:-1], "4", check=False)
+    assert "--start-dilation must not exceed" in result.stderr
+
+
 @pytest.mark.parametrize(
     "routing",
     [[], ["--gateway"], ["--gateway", "--time-dilation", "1.5", "--max-lag-ms", "5"]],

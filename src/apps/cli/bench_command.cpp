@@ -44,6 +44,9 @@ bench::BenchOptions create_options(const BenchArguments& arguments) {
   if (options.run.time_dilation != 1 && options.run.mode == harness::RunMode::sim) {
     throw std::invalid_argument("--time-dilation needs --mode sockets");
   }
+  if (options.sockets.start_dilation > options.run.time_dilation) {
+    throw std::invalid_argument("--start-dilation must not exceed --time-dilation");
+  }
   return options;
 }
 
@@ -136,6 +139,10 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command
       ->add_option("--time-dilation", run.time_dilation,
                    "With --mode sockets, every clock runs this many times slower")
+      ->check(CLI::Range(1.0, 1000.0));
+  command
+      ->add_option("--start-dilation", arguments->options.sockets.start_dilation,
+                   "The dilation up to time 0; it rises to --time-dilation at the last join")
       ->check(CLI::Range(1.0, 1000.0));
   command->add_option("--set", run.setting_assignments, "KEY=VALUE: overrides a system setting")
       ->allow_extra_args(false);

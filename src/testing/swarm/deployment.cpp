@@ -12,7 +12,8 @@
 namespace fogrelay::swarm {
 namespace {
 
-constexpr double stream_mbps_per_thread = 500;
+// A thread of players is then less than half busy, so that it absorbs a bitrate peak or a stall.
+constexpr double stream_mbps_per_thread = 330;
 constexpr double max_host_share = 1.2;  // Of the mean number of homes per host.
 constexpr double fog_thread_share = 0.22;
 constexpr double scaled_fog_thread_share = 0.34;  // Renewals do not slow down with the bitrate.

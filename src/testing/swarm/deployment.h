@@ -24,6 +24,9 @@ struct SocketsOptions {
   // the lateness of a valid run. Raise it beyond about ten hosts, where some host is always
   // stalled; see journal/million-viewers.md.
   Duration max_lag = 6ms;
+  // See DilationRamp. It saves a seventh of million.toml's time. It is not set by default, because
+  // the first seconds of other scenarios can be their busiest; see journal/sockets-cpu.md.
+  std::optional<double> start_dilation;
 };
 
 class Deployment {

@@ -68,11 +68,11 @@ void run_gateway(const HostState& host) {
   const Duration gateway_step =
       std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
-  const Duration real_step = clock.estimate_real_duration(gateway_step);
   TimePoint drained_time;
   ThreadTimer timer(host, deployment.get_shard_count());
   while (clock.get_time() < host.plan.get_end_time()) {
-    const TimePoint step_end_time = posix::get_monotonic_time() + real_step;
+    const TimePoint step_end_time =
+        posix::get_monotonic_time() + clock.estimate_real_duration(gateway_step);
     const TimePoint step_time = clock.get_time();
     std::size_t size = 0;
     while ((size = socket.receive_bundle(buffer)) > 0) {

@@ -40,7 +40,12 @@ RunClock HostState::wait_for_launch(harness::ShardIndex shard, std::uint16_t por
 
 RunClock HostState::wait_for_launch() const {
   while (launch_time_us[0] == 0) std::this_thread::sleep_for(5ms);
-  return {TimePoint{Duration{launch_time_us[0].load()}}, plan.options.time_dilation, paced_time[0]};
+  const DilationRamp ramp{
+      .start_dilation = deployment.options.start_dilation.value_or(plan.options.time_dilation),
+      .end_dilation = plan.options.time_dilation,
+      .start_time = plan.to_harness_time(0s),
+      .end_time = plan.to_harness_time(plan.description.last_join_end)};
+  return {TimePoint{Duration{launch_time_us[0].load()}}, ramp, paced_time[0]};
 }
 
 std::vector<Address> HostState::get_shard_addresses() const {

@@ -36,13 +36,13 @@ class Pacer {
 
   harness::ClockHolds lead_hosts(const std::stop_token& stop_token) {
     harness::ClockHolds holds;
-    const double dilation = host_.plan.options.time_dilation;
-    const Duration real_tick =
-        std::min(scale_duration(tick_duration, dilation), max_real_tick_duration);
+    const RunClock clock = host_.wait_for_launch();
     TimePoint real_time{Duration{host_.launch_time_us[0].load()}};
     std::this_thread::sleep_for(real_time - posix::get_monotonic_time());
     while (!stop_token.stop_requested() && get_time() < host_.plan.get_end_time()) {
-      std::this_thread::sleep_for(real_tick);
+      const double dilation = clock.get_dilation();
+      std::this_thread::sleep_for(
+          std::min(scale_duration(tick_duration, dilation), max_real_tick_duration));
       receive_times();
       host_times_[0] = get_own_progress();
       const Duration step = scale_duration(posix::get_monotonic_time() - real_time, 1 / dilation);
