@@ -453,7 +453,12 @@ void PlayerService::run_tick(TimePoint now) {
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   check_access_slice(now);
   follow_matches(now);
-  context_.surge.run_tick(now, context_.ledger.get_lease_count());
+  const Ledger& ledger = context_.ledger;
+  context_.surge.run_tick(now, {.player_count = ledger.get_lease_count(),
+                                .playing_rate = ledger.get_rates().playing,
+                                .needed_rate = ledger.get_load() + ledger.get_rates().unfilled,
+                                .capacity = ledger.get_capacity(),
+                                .backlog = context_.get_excess_backlog()});
   switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.

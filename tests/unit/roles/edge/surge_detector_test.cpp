@@ -12,7 +12,7 @@ bool detect_surge(int player_count, int losing_count, Duration input_delay, int 
   for (int index = 0; index < losing_count; ++index)
     detector.add_lost_stripes(1, index % node_count);
   detector.add_input_delay(input_delay);
-  detector.run_tick(now, player_count);
+  detector.run_tick(now, {player_count});
   return detector.has_surge(now);
 }
 
@@ -39,21 +39,80 @@ TEST(SurgeDetectorTest, OnePlayerCannotReportMoreThanItsStripes) {
   SurgeDetector detector{1};
   detector.add_lost_stripes(1'000'000, 1);
   detector.add_lost_stripes(1'000'000, 2);
-  detector.run_tick(now, 40'000);
+  detector.run_tick(now, {40'000});
   EXPECT_FALSE(detector.has_surge(now));
 }
 
 TEST(SurgeDetectorTest, SurgeEndsAfterTheLosses) {
   TimePoint now{100s};
   SurgeDetector detector{1};
-  detector.run_tick(now, 40'000);
+  detector.run_tick(now, {40'000});
   for (int index = 0; index < 8000; ++index) detector.add_lost_stripes(1, index);
   for (; now < TimePoint{102s}; now += 25ms) {
-    detector.run_tick(now, 40'000);
+    detector.run_tick(now, {40'000});
     ASSERT_TRUE(detector.has_surge(now));
   }
-  for (; now < TimePoint{104s}; now += 25ms) detector.run_tick(now, 40'000);
+  for (; now < TimePoint{104s}; now += 25ms) detector.run_tick(now, {40'000});
   EXPECT_FALSE(detector.has_surge(now));
+}
+
+// A full site, whose reserve replaces 1.2 stripes for each player.
+struct SiteInCut {
+  static constexpr int player_count = 40'000;
+  static constexpr ByteRate stripe_rate{25'000};
+
+  // Each player loses `stripe_count` stripes within `duration`.
+  void run_cut(double stripe_count, Duration duration, Duration backlog = 0us) {
+    const double tick_count = to_seconds(duration) / to_seconds(25ms);
+    for (const TimePoint end_time = now + duration; now < end_time; now += 25ms) {
+      for (int index = 0; index < player_count * stripe_count / tick_count; ++index)
+        detector.add_lost_stripes(1, index);
+      missing_count += stripe_count / tick_count;
+      detector.run_tick(now, {.player_count = player_count,
+                              .playing_rate = stripe_rate * player_count * data_stripe_count,
+                              .needed_rate = stripe_rate * player_count * (0.8 + missing_count),
+                              .capacity = stripe_rate * player_count * 2,
+                              .backlog = backlog});
+      has_lacked_capacity |= detector.lacks_capacity(now);
+    }
+  }
+
+  TimePoint now{100s};
+  SurgeDetector detector{1};
+  double missing_count = 0;  // For each player.
+  bool has_lacked_capacity = false;
+};
+
+TEST(SurgeDetectorTest, CutWithinTheReserveIsNoShortageEvenWithBacklog) {
+  for (const Duration duration : {100ms, 2000ms}) {
+    SiteInCut site;
+    site.run_cut(1, duration, /*backlog=*/600ms);
+    EXPECT_TRUE(site.detector.has_surge(site.now));
+    site.run_cut(0, 2s, /*backlog=*/600ms);
+    EXPECT_FALSE(site.has_lacked_capacity);
+  }
+}
+
+TEST(SurgeDetectorTest, TrendRevealsShortageBeforeTheReserveIsUsedUp) {
+  SiteInCut site;
+  site.run_cut(1.2, 600ms, /*backlog=*/200ms);
+  EXPECT_TRUE(site.has_lacked_capacity);
+}
+
+TEST(SurgeDetectorTest, LossBeyondTheBandwidthIsShortageBeforeAnyBacklog) {
+  SiteInCut site;
+  site.run_cut(4, 100ms);
+  EXPECT_TRUE(site.has_lacked_capacity);
+}
+
+TEST(SurgeDetectorTest, ShortageEndsSoonAfterStalledSourcesReturn) {
+  SiteInCut site;
+  site.run_cut(15, 500ms, /*backlog=*/500ms);
+  site.missing_count = 0;
+  site.run_cut(0, 1s);
+  EXPECT_FALSE(site.detector.lacks_capacity(site.now));
+  site.run_cut(0, 2s);
+  EXPECT_FALSE(site.detector.has_surge(site.now));
 }
 
 }  // namespace

@@ -86,7 +86,8 @@ TEST(StepDownTest, ShortOutageLowersOnlyPlayersThatWereRefusedOrDelayed) {
                cluster.get_time() >= end_time;
       };
       player->observe_message = [&, player](const ControlMessage& message) {
-        const auto* status = std::get_if<EdgeStatus>(&message);
+        const auto* offer = std::get_if<TrackSwitch>(&message);
+        const auto* status = offer != nullptr ? &offer->status : std::get_if<EdgeStatus>(&message);
         if (std::holds_alternative<RepairRefusal>(message) ||
             (status != nullptr && status->retry_after > 0us))
           short_players.insert(player);
@@ -108,11 +109,11 @@ TEST(StepDownTest, OnlyAPlayerWithALowerRenditionHoldsKeyframes) {
   SmallCluster cluster({}, small_edge_mbps, fog_count, 1, true, make_ladder());
   const std::vector<TestNode*> players = add_settled_players(cluster);
   const Duration delay = measure_max_delay(cluster, *players[0]);
-  EXPECT_GT(delay, 1s);
-  EXPECT_LT(delay, 1350ms);
+  EXPECT_GT(delay, 480ms);
+  EXPECT_LT(delay, 600ms);
   set_ceiling(*players[0], 500);
   cluster.run_for(4s);
-  EXPECT_LT(measure_max_delay(cluster, *players[0]), 500ms);
+  EXPECT_LT(measure_max_delay(cluster, *players[0]), 480ms);
 }
 
 TEST(StepDownTest, HeldKeyframeCountsInTheReportedDelay) {
@@ -123,7 +124,7 @@ TEST(StepDownTest, HeldKeyframeCountsInTheReportedDelay) {
     reported_delay = std::max(reported_delay, sample.update.max_delay);
   };
   cluster.run_for(4s);
-  EXPECT_GT(reported_delay, 1s);
+  EXPECT_GT(reported_delay, 480ms);
 }
 
 TEST(StepDownTest, LowDelaySettingTurnsTheHoldOff) {

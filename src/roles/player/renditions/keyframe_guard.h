@@ -1,0 +1,45 @@
+// Decides for how long a player holds a keyframe in case its sources fail. A played keyframe
+// commits the player to its whole interval. See journal/step-down-on-refusal.md.
+#pragma once
+
+#include "base/stripes.h"
+#include "base/units.h"
+#include "wire/track.h"
+
+namespace fogrelay::player {
+
+// The player's evidence that it may have to replace a held keyframe.
+enum class FailureEvidence : std::uint8_t {
+  none,
+  alert,            // The edge has offered a replacement, or the player is losing sources.
+  missing_stripes,  // The player would skip if its supply stayed as it is.
+};
+
+struct HeldKeyframe {
+  SequenceNumber sequence;
+  Duration age{};                    // Since it reached the origin.
+  bool has_ready_successor = false;  // A later keyframe is ready, and can be replaced instead.
+  FailureEvidence evidence{};
+};
+
+class KeyframeGuard {
+ public:
+  explicit KeyframeGuard(Duration playout_deadline) : playout_deadline_(playout_deadline) {}
+
+  // Call for each EdgeStatus::should_hold_keyframes of the home edge.
+  void handle_hold_request(TimePoint now);
+  // Ends the hold of `keyframe` once its evidence justifies no greater age.
+  void update_hold(const HeldKeyframe& keyframe);
+  void change_track() { first_sequence_ = {}; }
+
+  [[nodiscard]] bool is_requested(TimePoint now) const { return now < end_time_; }
+  // No earlier keyframe is held. Unset until the first hold on this track has ended.
+  [[nodiscard]] SequenceNumber get_first_sequence() const { return first_sequence_; }
+
+ private:
+  Duration playout_deadline_;
+  TimePoint end_time_ = infinite_past;
+  SequenceNumber first_sequence_;
+};
+
+}  // namespace fogrelay::player
