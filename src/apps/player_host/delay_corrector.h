@@ -18,6 +18,7 @@ class DelayCorrector final : public PlayerOutput {
     corrected_chunk.delay += loop_.get_input_age();
     output_.play_chunk(corrected_chunk);
   }
+  void report_held_chunk() override { output_.report_held_chunk(); }
   [[nodiscard]] bool accepts_chunks() const override { return output_.accepts_chunks(); }
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
     output_.report_skip(sequence, reason);

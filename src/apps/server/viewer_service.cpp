@@ -94,6 +94,7 @@ ViewerService::ViewerService(EdgeFile& file, posix::EventLoop& loop)
       directory_(file.host.state_directory / "viewers"),
       log_(directory_, file.session_limits.retention),
       state_(read_viewer_state(directory_, get_time_s())) {
+  meter_.set_playout_deadline(file.config.cluster->settings.playout_deadline);
   state_.coverage.retention_s = file.session_limits.retention / 1s;
   state_.counts = log_.read_journal(state_.counts);
   file.config.observe_player = [this, observe = file.config.observe_player](

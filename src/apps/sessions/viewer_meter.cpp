@@ -155,7 +155,7 @@ void ViewerMeter::add_admission(TimePoint now, const edge::PlayerSample& sample,
 }
 
 ViewerState ViewerMeter::find_state(TimePoint now, const edge::PlayerSample& sample,
-                                    const Player& player) {
+                                    const Player& player) const {
   const PlayerUpdate& update = sample.update;
   const EdgeStatus& status = sample.status;
   if (!update.is_home || update.is_leaving || !is_counted_here(sample) ||
@@ -171,7 +171,9 @@ ViewerState ViewerMeter::find_state(TimePoint now, const edge::PlayerSample& sam
   if (status.latest_age >= viewer_stall_threshold) return ViewerState::stalled;
   if (is_refused && player.fog_stripe_count + player.direct_stripe_count < data_stripe_count)
     return ViewerState::starved;
-  const Duration timeout = player.played_total == 0 ? first_progress_timeout : progress_timeout;
+  // A player may hold a keyframe, and with it all later chunks, until the playout deadline.
+  const Duration timeout = std::max(
+      playout_deadline_, player.played_total == 0 ? first_progress_timeout : progress_timeout);
   return now - player.progress_time > timeout ? ViewerState::stalled : ViewerState::playing;
 }
 

@@ -53,6 +53,7 @@ class ViewerMeter {
   void add_sample(TimePoint now, const edge::PlayerSample& sample);
   // Call every viewer_expiry_interval. It takes time in proportion to the number of players.
   void advance_time(TimePoint now);
+  void set_playout_deadline(Duration deadline) { playout_deadline_ = deadline; }
   // No wait for admission begins before the start of the stream's match.
   void set_match_start(const std::string& stream_name, TimePoint time) {
     match_start_times_[stream_name] = time;
@@ -95,13 +96,14 @@ class ViewerMeter {
   [[nodiscard]] Player* find_or_add_player(TimePoint now, const edge::PlayerSample& sample);
   [[nodiscard]] GroupFigures& find_group(const edge::PlayerSample& sample, ClientKind client);
   void add_admission(TimePoint now, const edge::PlayerSample& sample, Player& player);
-  [[nodiscard]] static ViewerState find_state(TimePoint now, const edge::PlayerSample& sample,
-                                              const Player& player);
+  [[nodiscard]] ViewerState find_state(TimePoint now, const edge::PlayerSample& sample,
+                                       const Player& player) const;
   void set_state(Player& player, ViewerState state);
   static void add_counts(TimePoint now, const edge::PlayerSample& sample, Player& player);
   static void set_offered_skip_count(Player& player, std::uint32_t count);
   static void add_time(TimePoint now, Player& player);
 
+  Duration playout_deadline_{};
   IspLookup find_isp_;
   PlaylistLookup has_playlist_;  // Optional.
   std::set<std::string, std::less<>> isp_names_;

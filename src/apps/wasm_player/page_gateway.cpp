@@ -77,6 +77,11 @@ void PageGateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
   gateway_.add_chunk(now, chunk);
 }
 
+void PageGateway::handle_held_chunk(TimePoint now) {
+  chunk_time_ = now;
+  gateway_.handle_held_chunk(now);
+}
+
 void PageGateway::handle_notice(TimePoint now, PlayerNotice notice) {
   const bool has_left = notice == PlayerNotice::waiting || notice == PlayerNotice::ended;
   if (has_left || notice == PlayerNotice::gap) handle_gap();

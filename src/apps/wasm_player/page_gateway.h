@@ -20,6 +20,7 @@ class PageGateway final : private cmaf_gateway::CdnForwarder {
   // `message` has the type "request" or "bufferLevel".
   void handle_page_message(TimePoint now, const nlohmann::json& message);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
+  void handle_held_chunk(TimePoint now);  // See PlayerOutput::report_held_chunk.
   void set_denied(bool is_denied) { gateway_.set_denied(is_denied); }
   void handle_gap() { gateway_.handle_gap(); }
   void handle_notice(TimePoint now, PlayerNotice notice);
@@ -38,7 +39,7 @@ class PageGateway final : private cmaf_gateway::CdnForwarder {
   Duration cdn_timeout_;
   Duration cdn_delay_;
   cmaf_gateway::Gateway gateway_;
-  TimePoint chunk_time_;
+  TimePoint chunk_time_;                       // Of the latest played or held chunk.
   TimePoint underrun_time_ = infinite_future;  // Of the player's buffer.
   std::optional<TrackId> track_id_;            // Unset while no chunks arrive.
   nlohmann::json posted_source_;

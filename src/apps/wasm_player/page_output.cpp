@@ -75,6 +75,12 @@ void PageOutput::play_chunk(const PlayedChunk& chunk) {
   gateway_ ? gateway_->add_chunk(now_, chunk) : splicer_.add_chunk(chunk);
 }
 
+void PageOutput::report_held_chunk() {
+  messages_.handle_held_chunk(now_);
+  frame_source_.handle_held_chunk(now_);
+  if (gateway_) gateway_->handle_held_chunk(now_);
+}
+
 void PageOutput::restart_output() {
   cursor_ ? cursor_->restart_at_random_access() : segment_writer_.restart_output();
 }

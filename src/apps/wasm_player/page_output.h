@@ -18,6 +18,7 @@ class PageOutput final : public PlayerOutput {
   explicit PageOutput(std::span<const std::string> edge_names);
 
   void play_chunk(const PlayedChunk& chunk) override;
+  void report_held_chunk() override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;

@@ -91,6 +91,9 @@ class PlayerOutput {
  public:
   virtual ~PlayerOutput() = default;
   virtual void play_chunk(const PlayedChunk& chunk) = 0;
+  // A further chunk is verified and next in order, but waits in or behind a held keyframe. The
+  // stream is intact, so a timeout that detects an outage must restart as for a played chunk.
+  virtual void report_held_chunk() {}
   // False once the output discards chunks. The player then neither reports nor counts them.
   [[nodiscard]] virtual bool accepts_chunks() const { return true; }
   virtual void report_skip(SequenceNumber sequence, SkipReason reason) = 0;

@@ -71,7 +71,7 @@ struct StoredDocument : Document {
 struct StoreLimits {
   Duration retention = 30s;
   std::size_t max_size = std::size_t{128} << 20;  // Of the media bytes.
-  // After this time without a chunk, no byte is pending and no document is current.
+  // After this time without a played or held chunk, no byte is pending and no document is current.
   Duration silence_timeout = 3s;
 };
 
@@ -84,6 +84,8 @@ class ObjectStore {
 
   // Returns false if the payload is malformed. Its remainder then counts as a gap.
   bool add_chunk(TimePoint now, const PlayedChunk& chunk);
+  // See PlayerOutput::report_held_chunk.
+  void handle_held_chunk(TimePoint now) { chunk_time_ = now; }
   // Call it for a skip, and for the notices `gap` and `ended`.
   void handle_gap();
   void handle_silence();  // No byte is pending and no document is current, until a chunk says so.

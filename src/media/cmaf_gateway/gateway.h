@@ -26,6 +26,7 @@ class Gateway {
   void handle_request(TimePoint now, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
+  void handle_held_chunk(TimePoint now) { store_.handle_held_chunk(now); }
   void handle_gap() { store_.handle_gap(); }
   void handle_silence(TimePoint now);  // No chunk is expected in time, so the CDN takes over.
   void handle_timeout(TimePoint now);  // Call it several times a second.

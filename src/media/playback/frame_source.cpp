@@ -36,6 +36,10 @@ void FrameSource::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk&
   });
 }
 
+void FrameSource::handle_held_chunk(TimePoint now) {
+  if (flush_time_ != infinite_future) flush_time_ = now + flush_timeout;
+}
+
 void FrameSource::end_input(bool ends_with_whole_frame) {
   restart_on_failure([&] {
     if (ends_with_whole_frame) demuxer_.end_video_frame();

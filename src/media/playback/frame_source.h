@@ -19,6 +19,7 @@ class FrameSource final : private containers::FrameSink {
   // With several renditions, `chunk` must come from a RenditionSplicer.
   // `wall_time` is the present time since the Unix epoch.
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk);
+  void handle_held_chunk(TimePoint now);  // See PlayerOutput::report_held_chunk.
   // Outputs the retained frames. The next chunk, if any, must follow a skip.
   void end_input(bool ends_with_whole_frame);
   // True if the audio from `chunk` on depends on no earlier one, with AudioTiming::encoder. The

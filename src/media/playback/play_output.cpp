@@ -63,6 +63,11 @@ void PlayOutput::play_chunk(const PlayedChunk& chunk) {
                           to_seconds(chunk.delay) * 1000, chunk.fog_bytes, chunk.edge_bytes));
 }
 
+void PlayOutput::report_held_chunk() {
+  messages_.handle_held_chunk(posix::get_monotonic_time());
+  if (server_) server_->report_held_chunk();
+}
+
 void PlayOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
   if (!has_ended_) {
     splicer_.handle_skip(sequence);

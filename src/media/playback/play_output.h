@@ -32,6 +32,7 @@ class PlayOutput final : public PlayerOutput {
   explicit PlayOutput(const PlayOutputOptions& options);
 
   void play_chunk(const PlayedChunk& chunk) override;
+  void report_held_chunk() override;
   [[nodiscard]] bool accepts_chunks() const override { return !has_ended_; }
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;

@@ -69,6 +69,14 @@ void PlaybackServer::play_cmaf_chunk(const PlayedChunk& chunk) {
   });
 }
 
+void PlaybackServer::report_held_chunk() {
+  server_.post([this] {
+    const TimePoint now = posix::get_monotonic_time();
+    gateway_.handle_held_chunk(now);
+    frame_source_.handle_held_chunk(now);
+  });
+}
+
 void PlaybackServer::report_gap() {
   server_.post([this] { gateway_.handle_gap(); });
 }

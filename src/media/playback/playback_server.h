@@ -28,6 +28,7 @@ class PlaybackServer {
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
   void count_chunk(const PlayedChunk& chunk);  // From the player.
   void play_cmaf_chunk(const PlayedChunk& chunk);
+  void report_held_chunk();
   void report_gap();
   void report_departure();
   void count_skip();

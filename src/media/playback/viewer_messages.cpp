@@ -52,6 +52,8 @@ void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
   }
 }
 
+void ViewerMessages::handle_held_chunk(TimePoint now) { silence_deadline_ = now + silence_timeout; }
+
 bool ViewerMessages::lacks_video(const PlayedChunk& chunk) {
   const containers::Program& program = tracker_.get_program();
   bool has_video = false;

@@ -20,6 +20,7 @@ class ViewerMessages {
 
   void set_cdn_fallback(CdnFallback fallback) { fallback_ = std::move(fallback); }
   void handle_chunk(TimePoint now, const PlayedChunk& chunk = {});
+  void handle_held_chunk(TimePoint now);  // See PlayerOutput::report_held_chunk.
   void handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
   void handle_timeout(TimePoint now);  // Call it several times a second.
 

@@ -42,6 +42,7 @@ class PlaybackLog {
   // Both ignore a chunk that an earlier session has released.
   void play_chunk(const StreamInfo& stream, const ChunkHeader& header, PlayedChunk chunk);
   void skip_chunk(const StreamInfo& stream, SequenceNumber sequence, SkipCause cause);
+  void report_held_chunk() { output_.report_held_chunk(); }
   // Logs that the chunks from `first_sequence` to the next played one may be lost.
   void report_gap(const StreamInfo& stream, SequenceNumber first_sequence);
   // Moves the position to `end`, past the sequence numbers from `first` on, which need not exist.

@@ -47,6 +47,12 @@ void LocalOutput::play_chunk(TimePoint now, const PlayedChunk& chunk) {
   answer_requests(now);
 }
 
+void LocalOutput::report_held_chunk(TimePoint now) {
+  messages_.handle_held_chunk(now);
+  frame_source_.handle_held_chunk(now);
+  cmaf_.get_gateway().handle_held_chunk(now);
+}
+
 void LocalOutput::package_chunk(const PlayedChunk& chunk) {
   const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
   frame_source_.add_chunk(portable::get_monotonic_time(), portable::get_wall_time(),

@@ -22,6 +22,7 @@ class LocalOutput {
   LocalOutput(boost::asio::io_context& context, const LocalOutputOptions& options);
 
   void play_chunk(TimePoint now, const PlayedChunk& chunk);
+  void report_held_chunk(TimePoint now);
   void report_skip(SequenceNumber sequence);
   void report_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
   void handle_timeout(TimePoint now);  // Call it several times a second.

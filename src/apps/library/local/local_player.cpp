@@ -137,6 +137,7 @@ class LocalPlayer final : public fogrelay_player, private PlayerOutput {
     callbacks_.play_chunk(now, chunk);
     output_.play_chunk(now, chunk);
   }
+  void report_held_chunk() override { output_.report_held_chunk(portable::get_monotonic_time()); }
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
     callbacks_.report_skip(sequence, reason);
     output_.report_skip(sequence);

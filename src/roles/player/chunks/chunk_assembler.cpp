@@ -173,6 +173,7 @@ void ChunkAssembler::release_chunks(TimePoint now) {
        ++entry) {
     record_ready_chunk(now, entry->second);
     open_held_chunk(entry->second);
+    log_.report_held_chunk();
   }
 }
 

@@ -230,6 +230,15 @@ TEST_F(ViewerMeterTest, AViewerThatPlaysNothingOfALiveStreamIsStalled) {
   EXPECT_EQ(get_figures(15s).get_viewer_count(playing), 1);
 }
 
+TEST_F(ViewerMeterTest, KeyframeHoldWithinALongPlayoutDeadlineIsNoStall) {
+  meter.set_playout_deadline(7s);
+  update.totals.played_count = 50;
+  for (const Duration time : {10s, 12s, 14s, 16s}) add_sample(time);
+  EXPECT_EQ(get_figures(16s).get_viewer_count(playing), 1);
+  add_sample(18s);
+  EXPECT_EQ(get_figures(18s).get_viewer_count(stalled), 1);
+}
+
 TEST(DelayRanksTest, KeepEachRankWithinFourPercent) {
   for (Duration delay = 32ms; delay < 400s; delay += delay / 50) {
     const Duration decoded = decode_delay_ranks(encode_delay(delay), 1).front().delay;

@@ -168,6 +168,20 @@ TEST_F(PageOutputTest, GatewayFallsBackBeforeTheBufferRunsOutButNotBeforeItsDela
   EXPECT_EQ(get_timeout(nullptr), 1750ms);
 }
 
+TEST_F(PageOutputTest, HeldChunksRestartTheGatewaysFallbackTimeout) {
+  output.select_gateway(1s, 0s);
+  output.play_chunk({.format = TrackFormat::cmaf});
+  get_messages().clear();
+  for (TimePoint now{200ms}; now <= TimePoint{4s}; now += 200ms) {
+    output.set_time(now);
+    output.handle_timeout();
+    ASSERT_EQ(output.describe_status()["interruption"], "");
+    output.report_held_chunk();
+  }
+  EXPECT_EQ(get_messages(), std::vector<nlohmann::json>{});
+  EXPECT_EQ(output.get_next_timeout(), TimePoint{5s});
+}
+
 }  // namespace
 
 void post_message(const nlohmann::json& message, ByteView bytes) {

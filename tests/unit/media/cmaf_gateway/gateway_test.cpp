@@ -72,6 +72,18 @@ TEST_F(GatewayTest, CdnAnswersDuringASilenceUntilTheTrackContinuesWithoutAGap) {
   EXPECT_EQ(request_object("/1.m4s"), "stored");
 }
 
+TEST_F(GatewayTest, SilenceTimeoutCountsFromTheLastHeldChunk) {
+  add_object("/1.m4s", "stored");
+  now += 2s;
+  gateway.handle_held_chunk(now);
+  now += cmaf::StoreLimits{}.silence_timeout - 1ms;
+  gateway.handle_timeout(now);
+  EXPECT_EQ(request_object("/1.m4s"), "stored");
+  now += 1ms;
+  gateway.handle_timeout(now);
+  EXPECT_EQ(request_object("/1.m4s"), "CDN");
+}
+
 TEST_F(GatewayTest, ObjectFromBeforeAnOutageNeedsTheSameRunId) {
   describe_source(7);
   add_object("/1.m4s", "earlier");

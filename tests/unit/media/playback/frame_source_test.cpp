@@ -37,6 +37,7 @@ class FrameSourceTest : public testing::Test, private containers::FrameSink {
   bool can_switch = true;
   bool follows_skip = false;
   int output_frame_count = 0;
+  int flush_count = 0;
   SequenceNumber sequence;
   containers::TsBuilder builder;
   FrameSource source;
@@ -49,13 +50,23 @@ class FrameSourceTest : public testing::Test, private containers::FrameSink {
   void add_frames(const containers::FrameGroup& group) override {
     if (!group.video.bytes.empty()) ++output_frame_count;
   }
-  void flush_frames() override {}
+  void flush_frames() override { ++flush_count; }
 };
 
 TEST_F(FrameSourceTest, ASkipInALadderLosesOnlyTheFrameInProgress) {
   add_video_frames(50);
   resume_after_skip();
   EXPECT_EQ(output_frame_count, 49);
+}
+
+TEST_F(FrameSourceTest, FlushTimeoutCountsFromTheLastHeldChunk) {
+  add_video_frames(50);
+  flush_count = 0;
+  source.handle_held_chunk(TimePoint{1500ms});
+  source.handle_timeout(TimePoint{3s});
+  EXPECT_EQ(flush_count, 0);
+  source.handle_timeout(TimePoint{3500ms});
+  EXPECT_EQ(flush_count, 1);
 }
 
 TEST_F(FrameSourceTest, ASkipInASingleRenditionLosesOnlyTheFrameInProgress) {

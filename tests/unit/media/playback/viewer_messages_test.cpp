@@ -44,6 +44,16 @@ TEST(ViewerMessagesTest, SilenceIsAttributedToTheSourceOnlyWhileServersAnswer) {
   EXPECT_EQ(messages.get_last_message(), "Playing.");
 }
 
+TEST(ViewerMessagesTest, SilenceTimeoutCountsFromTheLastHeldChunk) {
+  ViewerMessages messages({});
+  messages.handle_chunk(TimePoint{0s});
+  messages.handle_held_chunk(TimePoint{2s});
+  messages.handle_timeout(TimePoint{4s});
+  EXPECT_EQ(messages.get_interruption(), "");
+  messages.handle_timeout(TimePoint{5s});
+  EXPECT_THAT(messages.get_interruption(), HasSubstr("interrupted at its source"));
+}
+
 TEST(ViewerMessagesTest, EarlierSlowDownlinkDoesNotExplainLaterSilence) {
   ViewerMessages messages({});
   messages.handle_notice(TimePoint{0s}, PlayerNotice::downlink_too_slow, {});

@@ -44,6 +44,7 @@ struct TestNode final : Network, PlayerOutput {
     last_delay = chunk.delay;
     max_delay = std::max(max_delay, chunk.delay);
   }
+  void report_held_chunk() override { ++held_count; }
   void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override { ++skipped_count; }
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     notices[notice] = detail;
@@ -71,6 +72,7 @@ struct TestNode final : Network, PlayerOutput {
   std::uint64_t offered_byte_count = 0;  // Wire bytes sent towards the node.
   int nat_probe_count = 0;               // They are not delivered.
   int played_count = 0;
+  int held_count = 0;
   int skipped_count = 0;
   int released_count_at_end = 0;  // Their sum at the latest PlayerNotice::ended.
   SequenceNumber last_sequence;
