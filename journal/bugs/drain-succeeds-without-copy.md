@@ -17,6 +17,6 @@ site was complete, in `deliveries/copy_times`. The export names a site that was 
 | **The holder records a complete copy** | Chosen. The lack of a record is the safe case |
 
 **Cost.** One small write a minute. A drain after a restart waits up to 4 s longer. If the holder restarts between a site's stop and its removal, the export names that site for those days, although nothing may be missing.
-A [partition](partitioned-site-is-removed-without-copy.md) remains open.
+A [partition](partitioned-site-is-removed-without-copy.md) has its own fix.
 
 **Tests.** `DeliveryCopierTest.FilesOfAnEarlierProcessCountAsCopiedOnlyOnceTheNextSiteHasThem`, `DeliveryExportTest.NamesARemovedSiteWhoseCopyWasIncompleteInThePeriod`.

@@ -212,7 +212,8 @@ class CreditRun:
         for node_id, byte_count in credited_counts.items():
             assert byte_count <= sent_counts[f"box{node_id}"], f"node {node_id}; {summary}"
         assert edge_count <= edge_sent_count, summary
-        named_ids = {int(text) for text in re.findall(r"site (\d+) has stopped", errors)}
+        pattern = r"site (\d+) (?:has stopped|was removed while)"
+        named_ids = {int(text) for text in re.findall(pattern, errors)}
         assert named_ids <= set(self.dead_site_ids) and bool(named_ids) == bool(errors), summary
         lost_fraction = len(named_ids) * MAX_DEAD_SITE_LOSS_S / playback_duration_s
         assert fraction >= MIN_CREDITED_FRACTION - lost_fraction, summary

@@ -57,24 +57,18 @@ DeliveryCopier::DeliveryCopier(CopierConfig config, DeliveryStore& store, CopySt
 
 void DeliveryCopier::set_neighbors(std::optional<SiteNeighbors> neighbors) {
   const std::scoped_lock lock{mutex_};
-  update_copy_time();
+  if (drained_site_id_) copy_times_.set_time(*drained_site_id_, posix::get_wall_time() / 1s);
   if (neighbors_ == neighbors) return;
-  if (!neighbors || complete_site_id_ != neighbors->previous_id) complete_site_id_.reset();
+  if (!neighbors || drained_site_id_ != neighbors->previous_id) drained_site_id_.reset();
   if (!neighbors_ || !neighbors || neighbors_->next_id != neighbors->next_id)
     store_.invalidate_copy();
   neighbors_ = neighbors;
   condition_.notify_all();
 }
 
-void DeliveryCopier::set_complete_site(std::optional<std::uint32_t> site_id) {
+void DeliveryCopier::set_drained_site(std::optional<std::uint32_t> site_id) {
   const std::scoped_lock lock{mutex_};
-  complete_site_id_ = neighbors_ && site_id == neighbors_->previous_id ? site_id : std::nullopt;
-  update_copy_time();
-}
-
-// A previous site that no longer answers counts as stopped, so its copy stays complete.
-void DeliveryCopier::update_copy_time() {
-  if (complete_site_id_) copy_times_.set_time(*complete_site_id_, posix::get_wall_time() / 1s);
+  drained_site_id_ = neighbors_ && site_id == neighbors_->previous_id ? site_id : std::nullopt;
 }
 
 void DeliveryCopier::handle_message(const ControlMessage& message) {
@@ -253,7 +247,7 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
                               copies_.make_snapshot(source_id).versions, includes_other_macs);
   };
   const FileVersions newer_files = select_files(true);
-  set_complete_site(std::nullopt);
+  set_drained_site(std::nullopt);
   std::map<std::string, DayFile> changed_files = previous_snapshot_.changed_files;
   std::erase_if(changed_files,
                 [&](const auto& entry) { return !newer_files.contains(entry.first); });
@@ -272,7 +266,8 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
       return;
   }
   copied_hash_ = previous_document_.content_hash;
-  set_complete_site(source_id);
+  copy_times_.set_time(source_id, posix::get_wall_time() / 1s);
+  if (previous_snapshot_.is_drained) set_drained_site(source_id);
 }
 
 // The next site then copies them too, so each file is on two machines again.

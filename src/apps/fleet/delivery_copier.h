@@ -68,8 +68,7 @@ class DeliveryCopier {
   // Returns false if it refuses the file.
   using FileHandler = std::function<bool(const std::string& name, DayFile file)>;
 
-  void set_complete_site(std::optional<std::uint32_t> site_id);
-  void update_copy_time();  // Needs mutex_.
+  void set_drained_site(std::optional<std::uint32_t> site_id);
 
   void run_server(const std::stop_token& stop_token);
   void answer_request(const FileRequest& request, Document& document);
@@ -114,8 +113,9 @@ class DeliveryCopier {
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable_any condition_;
   std::optional<SiteNeighbors> neighbors_;
-  // The previous site, if the copy of the last snapshot that it has sent is complete.
-  std::optional<std::uint32_t> complete_site_id_;
+  // The previous site, if its last snapshot is drained and has a complete copy. That copy stays
+  // complete while the site is silent. Any other silent site may be cut off, and still deliver.
+  std::optional<std::uint32_t> drained_site_id_;
   std::deque<FileRequest> requests_;
   std::uint64_t expected_nonce_ = 0;
   std::optional<FilePage> page_;

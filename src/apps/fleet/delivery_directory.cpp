@@ -33,7 +33,8 @@ void to_json(nlohmann::json& json, const DirectorySnapshot& snapshot) {
   json = {{"state", snapshot.state},
           {"versions", snapshot.versions},
           {"files", format_files(snapshot.changed_files)},
-          {"is_restored", snapshot.is_restored}};
+          {"is_restored", snapshot.is_restored},
+          {"is_drained", snapshot.is_drained}};
 }
 
 void from_json(const nlohmann::json& json, DirectorySnapshot& snapshot) {
@@ -41,6 +42,7 @@ void from_json(const nlohmann::json& json, DirectorySnapshot& snapshot) {
   json.at("versions").get_to(snapshot.versions);
   snapshot.changed_files = parse_files(json.at("files"));
   snapshot.is_restored = json.at("is_restored");
+  snapshot.is_drained = json.value("is_drained", false);
 }
 
 FileVersions DeliveryDirectory::list_versions() {

@@ -14,6 +14,7 @@ struct DirectorySnapshot {
   FileVersions versions;
   std::map<std::string, DayFile> changed_files;  // By name. They must be stored with `state`.
   bool is_restored = false;  // The owner has taken all that it accepts of the copies.
+  bool is_drained = false;   // The owner gets no further bytes.
 };
 void to_json(nlohmann::json& json, const DirectorySnapshot& snapshot);
 void from_json(const nlohmann::json& json, DirectorySnapshot& snapshot);

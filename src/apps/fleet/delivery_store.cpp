@@ -158,6 +158,7 @@ DeliveryStore::Offer DeliveryStore::make_offer() {
     copied_revision_ = revision;
     notify_owner();
   };
+  offer.snapshot.is_drained = is_drained_;  // It is at least as new as the revision.
   return offer;
 }
 

@@ -58,6 +58,11 @@ class DeliveryStore {
   [[nodiscard]] bool is_copied() const { return !has_open_files_ && copied_revision_ == revision_; }
   // Makes is_copied false until the next site has confirmed a later offer.
   void invalidate_copy() { ++revision_; }
+  // A change needs a new copy, because the next site counts only a drained site's silence as
+  // complete.
+  void set_drained(bool is_drained) {
+    if (is_drained_.exchange(is_drained) != is_drained) invalidate_copy();
+  }
   // True while some bytes are only in memory because the last write has failed.
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
 
@@ -108,6 +113,7 @@ class DeliveryStore {
   std::atomic<bool> is_new_ = true;
   std::atomic<bool> has_write_failed_ = false;
   std::atomic<bool> has_open_files_ = false;
+  std::atomic<bool> is_drained_ = false;
   // Increases with each change of a file. The first one stands for the files of earlier processes.
   std::atomic<std::uint64_t> revision_ = 1;
   std::atomic<std::uint64_t> copied_revision_ = 0;

@@ -87,6 +87,7 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
     collect_deliveries_();
     matches_ = {.match_start_times = controls.match_start_times};
     match_names_.update_names(controls);
+    if (!controls.is_draining) store_.set_drained(false);
   };
   target.collect_role_status = [this, collect_others =
                                           target.collect_role_status](admin::ServerStatus& status) {
@@ -99,6 +100,7 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
 }
 
 bool FleetRecords::review_drain(bool is_role_drained) {
+  store_.set_drained(is_role_drained);
   if (!is_role_drained) {
     drain_end_time_.reset();
     return false;

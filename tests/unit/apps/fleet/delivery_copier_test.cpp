@@ -75,7 +75,7 @@ class DeliveryCopierTest : public testing::Test {
     if (const auto* page = std::get_if<FilePage>(&message); page != nullptr && page->nonce < 10)
       answered_nonce_mask |= 1U << page->nonce;
     const std::scoped_lock lock{mutex};
-    if (++message_count % 5 == 0 || !sites.at(id) ||
+    if (++message_count % 5 == 0 || !sites.at(id) || is_partitioned ||
         (drops_file_requests && request != nullptr && !request->name.empty())) {
       return;
     }
@@ -145,6 +145,7 @@ class DeliveryCopierTest : public testing::Test {
   std::vector<std::string> gaps;
   int message_count = 0;
   std::atomic<bool> drops_file_requests = false;
+  std::atomic<bool> is_partitioned = false;
   std::atomic<std::uint32_t> answered_nonce_mask = 0;
 };
 
@@ -218,6 +219,26 @@ TEST_F(DeliveryCopierTest, FilesOfAnEarlierProcessCountAsCopiedOnlyOnceTheNextSi
   stop_site(1);
   start_site(1);
   EXPECT_GT(get_copy_time_s(), 0);
+}
+
+TEST_F(DeliveryCopierTest, CopyOfASilentSiteStaysCompleteOnlyIfThatWasDrained) {
+  start_sites();
+  sites[1]->store.set_drained(true);
+  ASSERT_TRUE(
+      wait_until([&] { return sites[0]->store.is_copied() && sites[1]->store.is_copied(); }));
+  is_partitioned = true;
+  const auto get_copy_time_s = [&](std::uint32_t id) {
+    DeliveryCopier& copier = sites.at(id + 1)->copier;
+    copier.set_neighbors(SiteNeighbors{id, (id + 2) % site_count});
+    const std::map<std::uint32_t, std::int64_t> times_s =
+        copier.get_copy_times().format_times()["times_s"];
+    return times_s.at(id);
+  };
+  // A copy that has failed is no longer in progress.
+  ASSERT_TRUE(wait_until([&] { return sites[1]->copier.has_copy_failed(); }));
+  const std::int64_t failure_time_s = posix::get_wall_time() / 1s;
+  EXPECT_TRUE(wait_until([&] { return get_copy_time_s(1) > failure_time_s; }));
+  EXPECT_LE(get_copy_time_s(0), failure_time_s);
 }
 
 TEST_F(DeliveryCopierTest, RemovedSiteKeepsItsCreditAlsoIfTheNextSiteLosesItsDisk) {
