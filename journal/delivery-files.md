@@ -89,8 +89,8 @@ site. Its forged receipts at other schedulers [remain open](bugs/stolen-site-rai
 
 ## What remains
 
-- A cluster of one site has no copy, and neither have two neighbors that lose their disks together. No server then knows that the files existed, and a
-  new disk looks like a new site, so the export cannot say so.
+- A cluster of one site has no copy, and neither have two neighbors that lose their disks together. The export
+  [says so](bugs/lost-disk-is-not-exported.md).
 - If the site list changes in the seconds in which a disk is lost, the serials stay at the former neighbor, and receipts that were copied in the last 6 s can count twice. The export says so.
 - A file without any copy, because it is seconds old or the next site is down, can count twice unnoticed if its site moves and the old machine returns as the same site, or has closed the file.
 - A dead site's last receipts could be credited by its successor, which has its serials. Nodes hold them for 13 minutes, and operators seldom remove a site

@@ -297,9 +297,11 @@ void ControlReplica::update_peers() {
     for (const Role role : {Role::edge, Role::scheduler}) {
       if (config_.name == ServerName{role, site.id}) continue;
       const SiteService service = role == Role::edge ? SiteService::edge : SiteService::scheduler;
-      peers.push_back({[site, service, &server] {
-        return resolve_site(site, service, server.resolve_address);
-      }});
+      peers.push_back(
+          {.locate = [site, service,
+                      &server] { return resolve_site(site, service, server.resolve_address); },
+           .handle_history_time =
+               std::bind_front(config_.handle_history_time, ServerName{role, site.id})});
     }
   }
   gossip_.set_peers(std::move(peers), config_.name.role == Role::origin);

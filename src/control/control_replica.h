@@ -43,6 +43,9 @@ struct ReplicaConfig {
   std::function<MatchTable()> get_committed_matches = [] { return MatchTable{}; };
   // Tasks call it.
   OperatorKeyFinder find_operator_key = [](const std::string&) { return std::nullopt; };
+  // Gets what a site's server has passed to set_history_time.
+  std::function<void(ServerName name, std::uint64_t time_s)> handle_history_time =
+      [](ServerName, std::uint64_t) {};
 };
 
 // Implementations must not re-enter the replica.
@@ -88,6 +91,9 @@ class ControlReplica final : public NodeProxy {
     config_.origins = origins;
     update_peers();
   }
+
+  // Tells the other servers when the history of this one's delivery files began.
+  void set_history_time(std::optional<std::uint64_t> time_s) { gossip_.set_history_time(time_s); }
 
   [[nodiscard]] const PreparedControls& get_controls() const { return *controls_; }
   // The controls include those that an origin had at this time.

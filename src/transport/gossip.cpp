@@ -46,7 +46,8 @@ struct Gossip::Message {
   std::uint32_t page_count = 0;
   std::optional<std::uint32_t> page_index;  // Absent in a poll and its reply.
   Bytes data;  // A page. In a request it is padding, so that the reply is not larger.
-  bool is_replacement = false;  // See set_replacement.
+  bool is_replacement = false;                  // See set_replacement.
+  std::optional<std::uint64_t> history_time_s;  // See set_history_time.
 };
 
 Gossip::Gossip(const KeyRing& keys, const Key256& random_seed, Output output, TimePoint now)
@@ -187,6 +188,7 @@ void Gossip::answer_request(TimePoint now, const Address& source, Message messag
   message.is_reply = true;
   message.is_current = is_current_;
   message.is_replacement = is_replacement_;
+  message.history_time_s = message.page_index ? std::nullopt : history_time_s_;
   message.digest = snapshot->digest;
   message.page_count = static_cast<std::uint32_t>(text.size() / page_size + 1);
   message.data.clear();
@@ -203,6 +205,7 @@ void Gossip::answer_request(TimePoint now, const Address& source, Message messag
 
 void Gossip::handle_digest(TimePoint now, const Message& reply) {
   if (reply.page_count > max_snapshot_size / page_size) return;
+  if (reply.history_time_s) peers_[reply.peer_index].handle_history_time(*reply.history_time_s);
   bool needs_merge = !is_merged(reply.digest);
   if (const auto backoff = backoff_end_times_.find(reply.peer_index);
       needs_merge && backoff != backoff_end_times_.end() && now < backoff->second) {

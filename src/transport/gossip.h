@@ -22,6 +22,7 @@ using PeerLocator = std::function<std::vector<Address>()>;
 struct GossipPeer {
   PeerLocator locate;
   bool is_origin = false;
+  std::function<void(std::uint64_t time_s)> handle_history_time = [](std::uint64_t) {};
 };
 
 class Gossip {
@@ -40,6 +41,8 @@ class Gossip {
   // For a server that is newer than its cluster. It is no part of a majority of the origins, and a
   // majority of all servers must include another kind.
   void set_replacement(bool is_replacement) { is_replacement_ = is_replacement; }
+  // Each reply to a poll has it, for the peer's GossipPeer::handle_history_time.
+  void set_history_time(std::optional<std::uint64_t> time_s) { history_time_s_ = time_s; }
   // Equal states must have equal snapshots.
   void set_snapshot(std::string snapshot);
   // Unless `is_merged`, its sender is ignored for a while, and the snapshot is downloaded again.
@@ -116,6 +119,7 @@ class Gossip {
   std::vector<std::uint32_t> origin_indexes_;  // In peers_.
   bool is_origin_ = false;
   bool is_replacement_ = false;
+  std::optional<std::uint64_t> history_time_s_;
   Key128 session_key_{};                                  // Changes with peers_.
   std::map<std::uint32_t, TimePoint> backoff_end_times_;  // By peer index.
   std::uint64_t poll_count_ = 0;

@@ -165,7 +165,6 @@ def test_export_refuses_an_altered_figure(start_cluster) -> None:
     assert parse_csv(operator.run_command("fleet", "export", *options)) == []
 
 
-@pytest.mark.xfail(raises=OpenBugError, strict=True, reason="delivery-files.md")
 def test_export_notices_the_lost_disk_of_the_only_site(start_cluster) -> None:
     options = ["--site-count", 1, "--fog-count", 1, "--set", "receipt_interval_ms=500"]
     cluster = start_cluster("--mean-rate-kbps", 500, *options)
@@ -178,8 +177,8 @@ def test_export_notices_the_lost_disk_of_the_only_site(start_cluster) -> None:
     cluster.restart_member(scheduler)
     operator.wait_until_ready(scheduler)
     result = operator.run_command("fleet", "export", "--by", "box", check=False)
-    if result.returncode == 0 and not parse_csv(result):
-        raise OpenBugError("the export is empty")
+    assert result.returncode == 1 and "site 0 has lost its files" in result.stderr
+    operator.run_command("fleet", "export", "--by", "edge")
 
 
 def start_credit_forger(cluster: Cluster) -> subprocess.Popen[bytes]:

@@ -24,6 +24,10 @@ struct AdminTarget {
   std::function<void(const std::set<std::uint32_t>& site_ids)> observe_sites = [](const auto&) {};
   // For ReplicaConfig::get_committed_matches.
   std::function<MatchTable()> get_committed_matches = [] { return MatchTable{}; };
+  // For ControlReplica::set_history_time, and ReplicaConfig::handle_history_time.
+  std::function<std::optional<std::uint64_t>()> find_history_time_s = [] { return std::nullopt; };
+  std::function<void(ServerName name, std::uint64_t time_s)> handle_history_time =
+      [](ServerName, std::uint64_t) {};
 };
 
 // Adds the role's state and metrics, and the metrics of `loop`, to `status`.

@@ -193,6 +193,23 @@ nlohmann::json make_delivery_query(const FleetOptions& options) {
   return query;
 }
 
+// The earliest history time of each site's server with `role`, at the origins that answer.
+fleet::SiteTimes read_witnessed_times_s(const admin::OperatorConfig& config, Role role) {
+  std::vector<admin::AdminEndpoint> origins = config.endpoints;
+  std::erase_if(origins, [](const auto& endpoint) { return endpoint.name.role != Role::origin; });
+  fleet::SiteTimes times_s;
+  std::ignore = admin::send_query(
+      origins, config.read_control_secret(), {{"action", "history_times"}}, admin_request_timeout,
+      [&](const admin::AdminEndpoint&, const nlohmann::json& document) {
+        for (const auto& [site_id, time_s] :
+             document.at(std::string{get_role_name(role)}).get<fleet::SiteTimes>()) {
+          std::int64_t& earliest_time_s = times_s.try_emplace(site_id, time_s).first->second;
+          earliest_time_s = std::min(earliest_time_s, time_s);
+        }
+      });
+  return times_s;
+}
+
 // Names each server or file that `totals` lacks on standard error, and returns their number.
 std::size_t read_deliveries(const FleetOptions& options, Role role, nlohmann::json query,
                             fleet::DeliveryTotals& totals) {
@@ -222,6 +239,8 @@ std::size_t read_deliveries(const FleetOptions& options, Role role, nlohmann::js
   std::ranges::move(files.list_lost_sites(admin::find_removal_times_s(admin::fetch_statuses(
                                               config.endpoints, admin_request_timeout)),
                                           options.period),
+                    std::back_inserter(gaps));
+  std::ranges::move(files.list_lost_disks(read_witnessed_times_s(config, role), options.period),
                     std::back_inserter(gaps));
   for (const std::string& gap : gaps)
     fmt::print(stderr, "fogrelay: {}: {}\n", get_role_name(role), gap);

@@ -48,12 +48,16 @@ FileVersions select_newer_files(FileVersions remote, const FileVersions& local,
 
 DeliveryCopier::DeliveryCopier(CopierConfig config, DeliveryStore& store, CopyStore& copies,
                                std::optional<SiteNeighbors> neighbors)
-    : config_(std::move(config)),
-      store_(store),
-      copies_(copies),
-      neighbors_(neighbors),
-      server_thread_(std::bind_front(&DeliveryCopier::run_server, this)),
-      client_thread_(std::bind_front(&DeliveryCopier::run_client, this)) {}
+    : config_(std::move(config)), store_(store), copies_(copies), neighbors_(neighbors) {
+  // Files without a record are of 0.4.0, or the record was damaged, so their history may be whole.
+  const bool has_earlier_files =
+      history_times_.get_times_s().empty() && !list_day_files(store_.get_directory()).empty();
+  if (!history_times_.find_stored_time_s(config_.site_id))
+    history_times_.lower_time(config_.site_id, has_earlier_files ? 0 : posix::get_wall_time() / 1s);
+  history_times_.write_file();
+  server_thread_ = std::jthread{std::bind_front(&DeliveryCopier::run_server, this)};
+  client_thread_ = std::jthread{std::bind_front(&DeliveryCopier::run_client, this)};
+}
 
 void DeliveryCopier::set_neighbors(std::optional<SiteNeighbors> neighbors) {
   const std::scoped_lock lock{mutex_};
@@ -132,13 +136,20 @@ std::optional<std::string> DeliveryCopier::read_document(const FileRequest& requ
                : copies_.read_file(request.owner_site_id, request.name);
     return file ? std::optional{dump_json(format_day_file(*file))} : std::nullopt;
   }
-  if (!is_own) return dump_json(copies_.make_snapshot(request.owner_site_id));
+  // It is read before the files that it covers.
+  const auto history_time_s = history_times_.find_stored_time_s(request.owner_site_id);
+  if (!is_own) {
+    DirectorySnapshot snapshot = copies_.make_snapshot(request.owner_site_id);
+    snapshot.history_time_s = history_time_s;
+    return dump_json(snapshot);
+  }
   // The state of an empty or old disk must not replace its copy.
   if (!has_restored_state_) return std::nullopt;
   if (handle_copy_ && request.copied_hash == offered_hash_) handle_copy_();
   const bool is_restored = has_restored_files_;
   DeliveryStore::Offer offer = store_.make_offer();
   offer.snapshot.is_restored = is_restored;
+  offer.snapshot.history_time_s = history_time_s;
   handle_copy_ = std::move(offer.handle_copy);
   return dump_json(offer.snapshot);
 }
@@ -181,6 +192,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
       is_copy_failing =
           previous_id && attempt_task("copy the previous site's delivery files", is_copy_failing,
                                       [&] { copy_files(stop_token, *previous_id); });
+      history_times_.write_file();
       if (!is_copy_failing) copy_time = Clock::now();
       has_copy_failed_ = is_copy_failing && Clock::now() - copy_time >= config_.restore_interval;
       if (is_review_due) {
@@ -234,7 +246,9 @@ void DeliveryCopier::restore_files(const std::stop_token& stop_token,
       pull_files(stop_token, *source_id, config_.site_id,
                  select_newer_files(remote.versions, store_.list_versions()), restore_file)
           .empty();
-  if (has_restored_files_) store_.finish_restore();
+  if (!has_restored_files_) return;
+  if (remote.history_time_s) history_times_.lower_time(config_.site_id, *remote.history_time_s);
+  store_.finish_restore();
 }
 
 void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t source_id) {
@@ -264,6 +278,10 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
         });
     if (!select_newer_files(remaining_files, copies_.make_snapshot(source_id).versions).empty())
       return;
+  }
+  if (previous_snapshot_.history_time_s) {
+    history_times_.lower_time(source_id, *previous_snapshot_.history_time_s);
+    history_times_.write_file();
   }
   copied_hash_ = previous_document_.content_hash;
   copy_times_.set_time(source_id, posix::get_wall_time() / 1s);

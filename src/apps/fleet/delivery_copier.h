@@ -12,6 +12,7 @@
 #include "apps/fleet/copy_store.h"
 #include "apps/fleet/copy_times.h"
 #include "apps/fleet/delivery_store.h"
+#include "apps/fleet/history_times.h"
 #include "wire/messages.h"
 
 namespace fogrelay::fleet {
@@ -56,6 +57,8 @@ class DeliveryCopier {
   // True if the attempts to copy the previous site's files have failed for restore_interval.
   [[nodiscard]] bool has_copy_failed() const { return has_copy_failed_; }
   [[nodiscard]] const CopyTimes& get_copy_times() const { return copy_times_; }
+  // Of this site's files, and of each site whose files this one has had a complete copy of.
+  [[nodiscard]] const HistoryTimes& get_history_times() const { return history_times_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -94,6 +97,7 @@ class DeliveryCopier {
   DeliveryStore& store_;
   CopyStore& copies_;
   CopyTimes copy_times_{store_.get_directory()};
+  HistoryTimes history_times_{store_.get_directory() / "history_times"};
   std::atomic<bool> has_restored_state_ = false;
   std::atomic<bool> has_restored_files_ = false;
   std::atomic<bool> has_restore_failed_ = false;

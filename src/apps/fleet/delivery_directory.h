@@ -15,6 +15,7 @@ struct DirectorySnapshot {
   std::map<std::string, DayFile> changed_files;  // By name. They must be stored with `state`.
   bool is_restored = false;  // The owner has taken all that it accepts of the copies.
   bool is_drained = false;   // The owner gets no further bytes.
+  std::optional<std::int64_t> history_time_s;  // Of `versions`. See HistoryTimes.
 };
 void to_json(nlohmann::json& json, const DirectorySnapshot& snapshot);
 void from_json(const nlohmann::json& json, DirectorySnapshot& snapshot);

@@ -6,6 +6,7 @@
 
 #include "base/map_lookup.h"
 #include "base/printable_text.h"
+#include "drivers/posix/time_text.h"
 
 namespace fogrelay::fleet {
 namespace {
@@ -73,6 +74,7 @@ void DeliveryExport::add_answer(std::uint32_t site_id, const nlohmann::json& ans
     server.start_time_s = answer["copy_times"].at("start_time_s").get<std::int64_t>();
     answer["copy_times"].at("times_s").get_to(server.copy_times_s);
   }
+  server.history_times_s = answer.value("history_times_s", SiteTimes{});
   std::vector<std::pair<std::string, Candidate>> candidates;
   std::map<std::string, std::pair<std::uint32_t, std::string>> damaged_files;
   for (const nlohmann::json& entry : answer.at("files")) {
@@ -206,6 +208,24 @@ std::vector<std::string> DeliveryExport::list_lost_sites(
                     "site again, or "
                     "pass --exclude-site {0}",
                     site_id, holder_id));
+  }
+  return gaps;
+}
+
+std::vector<std::string> DeliveryExport::list_lost_disks(const SiteTimes& witnessed_times_s,
+                                                         const std::string& period) const {
+  std::vector<std::string> gaps;
+  for (const auto& [site_id, witnessed_time_s] : witnessed_times_s) {
+    const Server* owner = find_value(servers_, site_id);
+    if (owner == nullptr || !owner->history_times_s.contains(site_id)) continue;
+    std::int64_t time_s = INT64_MAX;
+    for (const auto& [id, server] : servers_) {
+      if (const std::int64_t* held_time_s = find_value(server.history_times_s, site_id))
+        time_s = std::min(time_s, *held_time_s);
+    }
+    if (time_s <= witnessed_time_s || format_day(time_s * 1s) < period) continue;
+    gaps.push_back(fmt::format("site {} has lost its files from before {}, and they have no copy",
+                               site_id, posix::format_utc_time(time_s * 1s)));
   }
   return gaps;
 }

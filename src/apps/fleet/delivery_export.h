@@ -5,6 +5,7 @@
 
 #include "apps/fleet/copy_store.h"
 #include "apps/fleet/delivery_store.h"
+#include "apps/fleet/history_times.h"
 
 namespace fogrelay::fleet {
 
@@ -23,8 +24,8 @@ class DeliveryExport {
   explicit DeliveryExport(std::set<std::uint32_t> excluded_site_ids = {})
       : excluded_site_ids_(std::move(excluded_site_ids)) {}
 
-  // `answer` is that of answer_delivery_query, optionally with "copy_times" from CopyTimes. Throws
-  // std::exception, with no effect, if it is not.
+  // `answer` is that of answer_delivery_query, optionally with "copy_times" from CopyTimes and
+  // "history_times_s" from HistoryTimes. Throws std::exception, with no effect, if it is not.
   void add_answer(std::uint32_t site_id, const nlohmann::json& answer);
   // Returns the answer of the site's server to the same query with these "paths", or nullopt.
   using PathReader =
@@ -39,6 +40,10 @@ class DeliveryExport {
   [[nodiscard]] std::vector<std::string> list_lost_sites(
       const std::map<std::uint32_t, std::int64_t>& removal_times_s,
       const std::string& period) const;
+  // One sentence for each site that has lost files of `period` together with their copy.
+  // `witnessed_times_s` has the earliest history time that each site has told an origin.
+  [[nodiscard]] std::vector<std::string> list_lost_disks(const SiteTimes& witnessed_times_s,
+                                                         const std::string& period) const;
 
  private:
   struct Candidate {
@@ -53,6 +58,7 @@ class DeliveryExport {
     DeliveryTotals totals;                     // Of own_paths.
     std::optional<std::int64_t> start_time_s;  // These two are those of CopyTimes.
     std::map<std::uint32_t, std::int64_t> copy_times_s;
+    SiteTimes history_times_s;
   };
 
   // True if the site's last files of `period` may have had no copy at its removal.

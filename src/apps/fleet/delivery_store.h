@@ -67,6 +67,7 @@ class DeliveryStore {
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return config_.directory; }
+  [[nodiscard]] std::uint32_t get_site_id() const { return config_.site_id; }
   // Of the last checkpoint before this process. Null if it is absent, damaged or another site's.
   [[nodiscard]] const nlohmann::json& get_recovered_state() const { return recovered_state_; }
   // Throws like validate_period, or std::system_error if a file of `period` cannot be written.

@@ -75,6 +75,7 @@ FleetRecords::FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop)
           loop.call([this](TimePoint) { collect_deliveries_(); });
           nlohmann::json answer = fleet::answer_delivery_query(store_, copies_, query, is_by_match);
           answer["copy_times"] = copier_->get_copy_times().format_times();
+          answer["history_times_s"] = copier_->get_history_times().get_times_s();
           return fleet::dump_json(answer);
         };
   }
@@ -82,6 +83,9 @@ FleetRecords::FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop)
 
 void FleetRecords::extend_target(admin::AdminTarget& target) {
   target.documents.insert(documents_.begin(), documents_.end());
+  target.find_history_time_s = [this]() -> std::optional<std::uint64_t> {
+    return copier_->get_history_times().find_stored_time_s(store_.get_site_id());
+  };
   target.apply_controls = [this, apply_others = target.apply_controls](const Controls& controls) {
     apply_others(controls);
     collect_deliveries_();

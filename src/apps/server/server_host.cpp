@@ -12,6 +12,7 @@
 #include "apps/server/browser_endpoints.h"
 #include "apps/server/disclosure_file.h"
 #include "apps/server/fleet_records.h"
+#include "apps/server/history_witness.h"
 #include "apps/server/index_file.h"
 #include "apps/server/input_keeper.h"
 #include "apps/server/mixed_ingest.h"
@@ -123,11 +124,15 @@ class ServerHost {
          .first_site_list_version = options_.first_site_list_version,
          .apply_controls = target.apply_controls,
          .get_committed_matches = target.get_committed_matches,
-         .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path)},
+         .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path),
+         .handle_history_time = target.handle_history_time},
         options_.state_directory,
         role,
         loop_};
-    loop_.add_periodic_task(1s, [&replica, observe_sites = target.observe_sites](TimePoint) {
+    replica.get_replica().set_history_time(target.find_history_time_s());
+    loop_.add_periodic_task(1s, [&replica, observe_sites = target.observe_sites,
+                                 find_history_time_s = target.find_history_time_s](TimePoint) {
+      replica.get_replica().set_history_time(find_history_time_s());
       if (!replica.is_catching_up()) observe_sites(replica.get_replica().get_site_ids());
     });
     admin_config.replica = &replica;
@@ -301,6 +306,8 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   report_browser_limits(file.config.tracks, ingest, loop);
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
   add_encoder_controls(target, ingest, preferred_encoders);
+  HistoryWitness history_witness{file.host.state_directory};
+  history_witness.extend_target(target);
   std::vector<Address> other_origins = file.config.origins;
   const Address own_address = file.config.origins[file.config.origin_index];
   std::erase(other_origins, own_address);

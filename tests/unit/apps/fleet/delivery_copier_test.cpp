@@ -241,6 +241,20 @@ TEST_F(DeliveryCopierTest, CopyOfASilentSiteStaysCompleteOnlyIfThatWasDrained) {
   EXPECT_LE(get_copy_time_s(0), failure_time_s);
 }
 
+TEST_F(DeliveryCopierTest, NewDiskGetsTheHistoryTimeOfItsCopy) {
+  write_file("0/history_times", "[[0,100]]");
+  start_sites();
+  const auto has_first_time = [&](std::uint32_t holder_id) {
+    return sites.at(holder_id)->copier.get_history_times().find_stored_time_s(0) == 100;
+  };
+  ASSERT_TRUE(wait_until([&] { return has_first_time(1); }));
+  stop_site(0);
+  fs::remove_all(root / "0");
+  start_site(0);
+  EXPECT_TRUE(wait_until([&] { return has_first_time(0); }));
+  EXPECT_FALSE(has_first_time(2));
+}
+
 TEST_F(DeliveryCopierTest, RemovedSiteKeepsItsCreditAlsoIfTheNextSiteLosesItsDisk) {
   start_sites();
   add_credit(0, 7);

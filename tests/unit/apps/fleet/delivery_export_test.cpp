@@ -48,5 +48,21 @@ TEST(DeliveryExportTest, NamesARemovedSiteWhoseCopyWasIncompleteInThePeriod) {
   EXPECT_THAT(list_gaps(time_s + 60, {}, "1970-01"), IsEmpty());
 }
 
+TEST(DeliveryExportTest, NamesALostDiskOnlyIfNoServerHasItsHistory) {
+  constexpr std::int64_t time_s = 40 * 86'400;  // On 1970-02-10.
+  const auto list_gaps = [&](std::int64_t copy_time_s, const std::string& period) {
+    DeliveryExport files;
+    for (const auto& [site_id, held_time_s] : SiteTimes{{1, time_s}, {2, copy_time_s}}) {
+      files.add_answer(site_id, {{"files", nlohmann::json::array()},
+                                 {"totals", format_totals({})},
+                                 {"history_times_s", SiteTimes{{1, held_time_s}}}});
+    }
+    return files.list_lost_disks({{1, 100}, {3, 100}}, period);
+  };
+  EXPECT_THAT(list_gaps(100, "1970-02"), IsEmpty());
+  EXPECT_THAT(list_gaps(time_s, "1970-02"), ElementsAre(StartsWith("site 1 has lost its files")));
+  EXPECT_THAT(list_gaps(time_s, "1970-02-11"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fogrelay::fleet

@@ -1,0 +1,38 @@
+#include "apps/server/history_witness.h"
+
+#include <nlohmann/json.hpp>
+
+#include "apps/server/periodic_thread.h"
+
+namespace fogrelay::server {
+
+HistoryWitness::HistoryWitness(const std::filesystem::path& state_directory)
+    : edge_times_(state_directory / "edge_history_times"),
+      scheduler_times_(state_directory / "scheduler_history_times"),
+      write_thread_(start_periodic_thread(1s, [this] { write_files(); })) {}
+
+HistoryWitness::~HistoryWitness() {
+  write_thread_ = {};
+  write_files();
+}
+
+void HistoryWitness::write_files() {
+  edge_times_.write_file();
+  scheduler_times_.write_file();
+}
+
+void HistoryWitness::extend_target(admin::AdminTarget& target) {
+  target.handle_history_time = [this](ServerName name, std::uint64_t time_s) {
+    if (time_s > INT64_MAX) return;
+    (name.role == Role::edge ? edge_times_ : scheduler_times_)
+        .lower_time(name.id, static_cast<std::int64_t>(time_s));
+  };
+  target.documents["/history_times"] = [this](const auto& /*query*/) {
+    nlohmann::json document;
+    document[std::string{get_role_name(Role::edge)}] = edge_times_.get_times_s();
+    document[std::string{get_role_name(Role::scheduler)}] = scheduler_times_.get_times_s();
+    return document.dump();
+  };
+}
+
+}  // namespace fogrelay::server
