@@ -48,7 +48,8 @@ rejected: it is the best test for old files, but leaves a 404 in the cache each 
 ## When has the packager restarted?
 
 A changed initialization segment is a restart, and each segment's first byte waits for one reload of it. That costs a round trip. The manifest may then still be the old run's,
-so it is withheld until it advances or goes back. The times in `mvhd`, `tkhd` and `mdhd` do not count if they change within 3 s, or a just-in-time packager would restart each second.
+so it is withheld until it advances or goes back. The times in `mvhd`, `tkhd` and `mdhd` do not count if they change within 3 s, or a just-in-time packager would restart each second. A slower change counts
+only [after an interruption of the media](bugs/cached-timestamp-restarts-source.md).
 
 An older manifest was a restart after 2 s, which a cache also causes. Now the origin downloads its last segment, and compares that with what it has carried. Without such a segment,
 a manifest that is over four segments older is a restart at once, and any other if it still advances after a segment duration.

@@ -116,13 +116,7 @@ def mark_open_bug(file_name: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=OpenBugError, reason=file_name)
 
 
-@pytest.mark.parametrize(
-    "field",
-    [
-        "duration",
-        pytest.param("creation_time", marks=mark_open_bug("cached-timestamp-restarts-source.md")),
-    ],
-)
+@pytest.mark.parametrize("field", ["duration", "creation_time"])
 def test_rewritten_movie_header_keeps_the_segments(source, start_cluster, field: str) -> None:
     gateway = Gateway(start_cluster("--input", source.url + MULTIVARIANT_PATH, *SMALL_CLUSTER))
     gateway.wait_for_path("/live/init.mp4")

@@ -1,5 +1,7 @@
 #include "media/cmaf_ingest/initialization_follower.h"
 
+#include <utility>
+
 #include "media/cmaf_ingest/initialization_segment.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -10,6 +12,7 @@ constexpr Duration retry_interval = 200ms;
 constexpr Duration check_timeout = 1s;
 // A just-in-time packager may write the time of each request into the segment.
 constexpr Duration max_timestamp_lifetime = 3s;
+constexpr Duration min_restart_duration = 1500ms;  // By which a restart delays the next segment.
 
 // ISO/IEC 14496-12: these boxes start with a version, flags, and two times of 4 or 8 bytes.
 std::string erase_timestamps(std::string content) {
@@ -48,7 +51,9 @@ void InitializationFollower::advance_download() {
     download_.emplace(context_, options_);
 }
 
-InitializationFollower::Check InitializationFollower::start_check() {
+InitializationFollower::Check InitializationFollower::start_check(Duration segment_duration) {
+  has_late_media_ |= context_.now - std::exchange(media_time_, context_.now) >=
+                     segment_duration + std::max(segment_duration / 2, min_restart_duration);
   requested_count_ = reload_count_ + (download_ ? 2 : 1);
   return {requested_count_, context_.now + check_timeout};
 }
@@ -60,6 +65,16 @@ bool InitializationFollower::poll_check(const Check& check) {
   if (reload_count_ < check.reload_count && context_.now < check.deadline) return false;
   context_.multiplexer.withdraw_document(name_);
   return true;
+}
+
+// A restarted packager may change nothing else, but it interrupts the media. A cache in front of a
+// just-in-time packager does not. So the next segment decides, and the old version stays till then.
+bool InitializationFollower::accept_timestamps() {
+  if (context_.has_volatile_timestamps || context_.now - version_time_ <= max_timestamp_lifetime)
+    return true;
+  if (confirmed_count_ >= requested_count_) return false;
+  (has_late_media_ ? context_.has_restarted : context_.has_volatile_timestamps) = true;
+  return !has_late_media_;
 }
 
 void InitializationFollower::handle_response() {
@@ -74,17 +89,20 @@ void InitializationFollower::handle_response() {
   const std::string* previous = context_.multiplexer.find_document(name_);
   const bool is_finalized = previous != nullptr && content.size() >= previous->size() &&
                             is_finalized_prefix(*previous, content);
-  if (previous != nullptr && *previous != content && !is_finalized &&
-      (context_.now - version_time_ > max_timestamp_lifetime ||
-       erase_timestamps(*previous) != erase_timestamps(content))) {
-    context_.has_restarted = true;
-    return;
+  reload_time_ = context_.now + reload_interval;
+  if (previous != nullptr && *previous != content && !is_finalized) {
+    if (erase_timestamps(*previous) != erase_timestamps(content)) {
+      context_.has_restarted = true;
+      return;
+    }
+    if (!accept_timestamps())
+      return context_.multiplexer.set_expiry_time(name_, context_.get_expiry_time(reload_interval));
   }
+  if (reload_count_ >= requested_count_) has_late_media_ = false;
   if (previous == nullptr || *previous != content) version_time_ = context_.now;
   // The object of a byte range also has the media, so it is as new as the last segment.
   if (confirmed_count_ == 0 && !options_.size)
     evidence_.min_modification_time = response.modification_time;
-  reload_time_ = context_.now + reload_interval;
   // A restarted packager replaces its initialization segments one after the other. One with the
   // previous run's bytes is valid only once media of this run has arrived for it.
   const std::uint32_t checksum = extend_checksum(initial_checksum, to_byte_view(content));

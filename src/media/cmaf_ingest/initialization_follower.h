@@ -19,8 +19,9 @@ class InitializationFollower {
   InitializationFollower(SourceContext& context, RunEvidence& evidence, DownloadOptions options);
 
   void advance_download();
-  // Requests the segment again, for media that has just arrived.
-  [[nodiscard]] Check start_check();
+  // Requests the segment again, for media that has just arrived. `segment_duration` is the longest
+  // that the manifest states.
+  [[nodiscard]] Check start_check(Duration segment_duration);
   // Returns true once that media may be published: the segment is unchanged, or is withdrawn.
   [[nodiscard]] bool poll_check(const Check& check);
   [[nodiscard]] bool has_response() const { return reload_count_ > 0; }
@@ -28,6 +29,8 @@ class InitializationFollower {
 
  private:
   void handle_response();
+  // For a response that differs only in its timestamps. Returns true if it is of the same run.
+  [[nodiscard]] bool accept_timestamps();
 
   SourceContext& context_;
   RunEvidence& evidence_;
@@ -39,6 +42,8 @@ class InitializationFollower {
   std::uint64_t requested_count_ = 0;  // By checks.
   std::uint64_t confirmed_count_ = 0;  // The number of the last successful reload.
   TimePoint version_time_ = infinite_past;
+  TimePoint media_time_ = context_.now;  // Of the last check.
+  bool has_late_media_ = false;          // A check that is pending has followed an interruption.
 };
 
 // The name under which viewers request the segment.

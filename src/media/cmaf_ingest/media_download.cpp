@@ -142,7 +142,8 @@ void MediaDownload::publish_bytes() {
   }
   if (InitializationFollower* initialization = options_.initialization.get();
       initialization != nullptr && published_size_ == 0) {
-    if (!initialization_check_) initialization_check_ = initialization->start_check();
+    if (!initialization_check_)
+      initialization_check_ = initialization->start_check(options_.max_segment_duration);
     if (!initialization->poll_check(*initialization_check_)) return;
   }
   TrackMultiplexer& multiplexer = context_.multiplexer;

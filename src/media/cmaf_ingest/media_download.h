@@ -13,6 +13,7 @@ struct MediaOptions {
   Destination destination;
   // If set, no byte is published until a reload has shown that this segment is unchanged.
   std::shared_ptr<InitializationFollower> initialization;
+  Duration max_segment_duration{};  // For that check.
   bool is_optional = false;  // It precedes the start of the origin, so its absence is no error.
   std::function<void()> handle_start;  // Runs before the first byte is published.
 };

@@ -303,6 +303,7 @@ void PlaylistFollower::start_download(const Task& task) {
           .schedule = {.is_listed = true},
           .destination = destination_,
           .initialization = starts_segment ? initialization_ : nullptr,
+          .max_segment_duration = playlist_ ? playlist_->target_duration : Duration{},
           .is_optional = task.sequence < min_required_sequence_,
           .handle_start = [this, task] { start_segment(task); }});
   if (task.kind == TaskKind::part) parts_.push_back(download_);

@@ -292,16 +292,18 @@ void RepresentationFollower::start_download(const DashSegment& segment) {
   const Duration end_time =
       is_in_progress ? context_.wall_time + duration : timing_.start_time + get_end_time(segment);
   announced_names_.erase(url.target);
-  MediaOptions options{.download = {.url = url,
-                                    .max_size = max_segment_size,
-                                    .blocking_timeout = is_listed ? 0s : duration + clock_tolerance,
-                                    .is_cacheable = is_listed},
-                       .schedule = {is_listed, duration, end_time},
-                       .destination = destination_,
-                       .initialization = initialization_,
-                       .is_optional = segment.time < min_required_time_ ||
-                                      (!segment.is_listed && !newest_ && is_period_over()),
-                       .handle_start = [this, segment] { start_segment(segment); }};
+  MediaOptions options{
+      .download = {.url = url,
+                   .max_size = max_segment_size,
+                   .blocking_timeout = is_listed ? 0s : duration + clock_tolerance,
+                   .is_cacheable = is_listed},
+      .schedule = {is_listed, duration, end_time},
+      .destination = destination_,
+      .initialization = initialization_,
+      .max_segment_duration = representation_.to_duration(representation_.get_max_duration()),
+      .is_optional =
+          segment.time < min_required_time_ || (!segment.is_listed && !newest_ && is_period_over()),
+      .handle_start = [this, segment] { start_segment(segment); }};
   entries_[segment.time] = {
       segment, std::make_unique<MediaDownload>(context_, evidence_, std::move(options))};
 }

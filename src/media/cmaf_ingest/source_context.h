@@ -51,7 +51,9 @@ struct SourceContext {
   Duration clock_offset{};  // Of that clock against the origin's.
   bool has_absolute_urls = false;
   bool has_restarted = false;  // A follower sets it, and is then replaced.
-  std::string error;           // The latest one.
+  // In this run, the times in an initialization segment have changed while its media went on.
+  bool has_volatile_timestamps = false;
+  std::string error;  // The latest one.
   TimePoint error_time = infinite_past;
   std::string
       stall;  // Describes an audio or video that has stopped. Followers set it in each pass.

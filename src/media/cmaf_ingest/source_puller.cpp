@@ -102,7 +102,7 @@ void SourcePuller::create_follower() {
   } else {
     follower_ = std::make_unique<HlsFollower>(context_);
   }
-  context_.has_restarted = false;
+  context_.has_restarted = context_.has_volatile_timestamps = false;
   reload_time_ = context_.now;
 }
 

@@ -69,6 +69,14 @@ class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
     return runs.emplace_back(server, GetParam().layout, runs.size());
   }
 
+  // Gives both initialization segments the first run's bytes, and a movie header with this time.
+  void write_creation_time(int time_s) {
+    for (const std::string track : {"video", "audio"}) {
+      server.write_file("/" + track + ".mp4", runs.front().get_initialization(track) +
+                                                  fmt::format("mvhd{}...{:08}", '\0', time_s));
+    }
+  }
+
   // The store gets late input too, as that of `fogrelay fetch` does.
   void add_input(std::size_t /*track_index*/, const InputData& input) {
     if (input.bytes.empty()) return;
@@ -195,6 +203,35 @@ TEST_P(SourceEvidenceTest, RestartWithTheSameInitializationSegmentIsNoticed) {
   get_packager().lag = 50ms;
   run_for(24s);
   EXPECT_THAT(list_missing_segments(1), IsEmpty());
+}
+
+TEST_P(SourceEvidenceTest, CachedTimeOfARequestInTheInitializationSegmentIsNoRestart) {
+  run_for(5s);
+  write_creation_time(0);
+  start_origin();
+  for (int count = 1; count <= 4; ++count) {
+    run_for(5s);
+    write_creation_time(count);
+  }
+  run_for(2s);
+  EXPECT_EQ(puller->get_restart_count(), 0U);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_EQ(store.find_document("/video.mp4")->content, server.files["/video.mp4"]->content);
+}
+
+TEST_P(SourceEvidenceTest, NewCreationTimeAfterAnInterruptionIsARestart) {
+  run_for(5s);
+  write_creation_time(0);
+  start_origin();
+  run_for(6s);
+  is_packager_running = false;
+  run_for(2s);
+  write_creation_time(1);
+  run_for(2s);
+  EXPECT_TRUE(store.find_document("/video.mp4")->content.ends_with('0'));
+  is_packager_running = true;  // Its manifest shows no restart.
+  run_for(4s);
+  EXPECT_EQ(puller->get_restart_count(), 1U);
 }
 
 TEST_P(SourceEvidenceTest, OldInitializationSegmentIsNotPublishedBesideANewOne) {
