@@ -29,6 +29,7 @@ The end record overtakes the other objects' bytes in the pacer, or it would wait
 
 1. `Last-Modified` is before that of the initialization segment, or well before that of the previous segment: an old file. All three are of the server's
    clock. `availabilityStartTime` is of the packager's, and would also refuse every simulated live source with prepared files.
+   This rule ends for files that were [written much faster than real time](bugs/newer-initialization-blocks-all-segments.md).
 2. The name was absent, its bytes have changed or grown, its time is new, or its response lasted half a segment: this run.
 3. It has the bytes that an earlier run had under that name, or was complete before its time: it is held. After a restart on a server without
    `Last-Modified`, the origin reads each next name once ahead of its time, until the first 404.

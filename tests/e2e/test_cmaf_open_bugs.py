@@ -1,19 +1,17 @@
-"""Sources that change while they run. journal/bugs/ describes the expected failures."""
+"""Sources that change while they run."""
 
 import email.utils
 import random
 import re
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import pytest
 from cmaf_sources import Gateway, Source, SourceHandler
-from open_bugs import OpenBugError
 from processes import wait_until
 from test_cmaf import SMALL_CLUSTER
 
-OBSERVATION_TIME_S = 12
 MULTIVARIANT_PATH = "/live/index.m3u8"
 MPD_PATH = "/live/index.mpd"
 
@@ -23,7 +21,6 @@ class LiveSourceHandler(SourceHandler):
         source = self.server
         match = re.fullmatch(r"/live/(\d+)\.m4s", self.path)
         if match and int(match[1]) < source.get_segment_count():
-            source.has_served_segment = True
             self.send_file(random.Random(match[1]).randbytes(20_000), source.segment_time)
         elif self.path == "/live/init.mp4":
             self.send_file(source.format_initialization(), source.initialization_time)
@@ -55,7 +52,6 @@ class LiveSource(Source):
         self.movie_header = {"creation_time": 1, "duration": 0}
         self.segment_time: int | None = None  # For Last-Modified.
         self.initialization_time: int | None = None
-        self.has_served_segment = False
 
     def get_segment_count(self) -> int:
         return int(time.time()) - self.start_time
@@ -94,14 +90,6 @@ def has_segment(gateway: Gateway, number: int) -> bool:
         return response.status == 200
 
 
-def observe_condition(predicate: Callable[[], bool]) -> bool:
-    """Returns whether predicate() becomes true within OBSERVATION_TIME_S."""
-    deadline = time.monotonic() + OBSERVATION_TIME_S
-    while not (is_true := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return is_true
-
-
 def wait_for_recent_segment(source: LiveSource, gateway: Gateway) -> int:
     """Returns the number of a segment that the gateway serves."""
 
@@ -112,10 +100,6 @@ def wait_for_recent_segment(source: LiveSource, gateway: Gateway) -> int:
     return wait_until(find_segment, "a recent segment at the gateway", interval_s=0.2)
 
 
-def mark_open_bug(file_name: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=OpenBugError, reason=file_name)
-
-
 @pytest.mark.parametrize("field", ["duration", "creation_time"])
 def test_rewritten_movie_header_keeps_the_segments(source, start_cluster, field: str) -> None:
     gateway = Gateway(start_cluster("--input", source.url + MULTIVARIANT_PATH, *SMALL_CLUSTER))
@@ -123,8 +107,14 @@ def test_rewritten_movie_header_keeps_the_segments(source, start_cluster, field:
     time.sleep(4)  # Exceeds max_timestamp_lifetime in initialization_follower.cpp.
     number = wait_for_recent_segment(source, gateway)
     source.movie_header[field] += 5
-    if observe_condition(lambda: not has_segment(gateway, number)):
-        raise OpenBugError(f"the gateway discarded segment {number} after a change of {field}")
+    expected_content = source.format_initialization()
+
+    def has_new_header() -> bool:
+        with gateway.open_path("/live/init.mp4") as response:
+            return response.status == 200 and response.read() == expected_content
+
+    wait_until(has_new_header, "the new initialization segment", interval_s=0.2)
+    assert has_segment(gateway, number)
 
 
 def test_origin_follows_a_playlist_to_its_new_query(source, start_cluster) -> None:
@@ -132,18 +122,17 @@ def test_origin_follows_a_playlist_to_its_new_query(source, start_cluster) -> No
     wait_for_recent_segment(source, gateway)
     source.query = "pipeline=1"
     first_number = source.get_segment_count() + 1
-    if not observe_condition(
-        lambda: has_segment(gateway, max(first_number, source.get_segment_count() - 3))
-    ):
-        raise OpenBugError(f"no new segment within {OBSERVATION_TIME_S} s of the query's change")
+    wait_until(
+        lambda: has_segment(gateway, max(first_number, source.get_segment_count() - 3)),
+        "a segment of the new query",
+        timeout_s=12,
+        interval_s=0.2,
+    )
 
 
-@mark_open_bug("newer-initialization-blocks-all-segments.md")
 def test_segments_may_be_older_than_their_initialization_segment(source, start_cluster) -> None:
     source.segment_time = source.start_time - 3600
     source.initialization_time = source.segment_time + 1
     cluster = start_cluster("--input", source.url + MPD_PATH, *SMALL_CLUSTER)
     gateway = Gateway(cluster, expects_chunks=False)
-    wait_until(lambda: source.has_served_segment, "the origin's request for a segment")
-    if not observe_condition(lambda: has_segment(gateway, source.get_segment_count() - 3)):
-        raise OpenBugError(f"the gateway serves no segment within {OBSERVATION_TIME_S} s")
+    wait_for_recent_segment(source, gateway)

@@ -35,6 +35,7 @@ void ProvenanceCheck::examine_response(bool is_finished) {
   if (provenance_ == Provenance::present) return;
   if (is_outdated(response)) {
     provenance_ = Provenance::outdated;
+    outdated_time_ = response.modification_time.value_or(0s);
   } else if (download_.get_replacement_count() > 0) {
     provenance_ = Provenance::present;
     evidence_.difference = RunDifference::different;
@@ -56,7 +57,7 @@ void ProvenanceCheck::examine_response(bool is_finished) {
 
 // A manifest may list an old file on purpose, such as an advertisement.
 bool ProvenanceCheck::is_outdated(const Response& response) const {
-  return response.modification_time &&
+  return !evidence_.has_prepared_files && response.modification_time &&
          response.modification_time < evidence_.min_modification_time &&
          (!schedule_.is_listed ||
           (old_fingerprint_ && old_fingerprint_->modification_time == response.modification_time));

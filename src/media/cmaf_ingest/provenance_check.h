@@ -20,7 +20,8 @@ enum class RunDifference : std::uint8_t { unknown, equal, different };
 struct RunEvidence {
   std::optional<Duration> min_modification_time;  // Of a file of this run, by the server's clock.
   RunDifference difference = RunDifference::unknown;  // Between this run and the files before it.
-  bool expects_old_files = false;  // The next name may have a file without a modification time.
+  bool expects_old_files = false;   // The next name may have a file without a modification time.
+  bool has_prepared_files = false;  // They were written ahead of time, so their times show no run.
 
   void add_modification_time(std::optional<Duration> time) {
     min_modification_time = std::max(min_modification_time, time);
@@ -43,6 +44,8 @@ class ProvenanceCheck {
   // finished the object before the request.
   void examine_response(bool is_finished);
   [[nodiscard]] Provenance get_provenance() const { return provenance_; }
+  // Of the last response that was outdated.
+  [[nodiscard]] Duration get_outdated_time() const { return outdated_time_; }
   // The response has lasted so long that the server is probably waiting for the packager.
   [[nodiscard]] bool is_live_response() const { return response_duration_ >= min_live_duration; }
 
@@ -60,6 +63,7 @@ class ProvenanceCheck {
   TimePoint start_time_;
   std::optional<Fingerprint> old_fingerprint_;  // Of the name in an earlier run.
   Provenance provenance_ = Provenance::unknown;
+  Duration outdated_time_{};
   bool was_absent_ = false;
   std::optional<std::size_t> first_size_;  // Of the first complete response.
   Duration response_duration_{};           // 0 unless the response is chunked.

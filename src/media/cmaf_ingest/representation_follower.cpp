@@ -18,6 +18,9 @@ constexpr Duration max_lead = 10s;
 constexpr Duration min_write_pause = 500ms;  // After it, a file has probably stopped growing.
 constexpr Duration creation_poll_interval = 25ms;
 constexpr Duration overdue_poll_interval = 200ms;
+// Above the media that a live packager writes at once, when it starts.
+constexpr Duration min_probe_distance = 8s;
+constexpr int min_preparation_speed = 4;  // Against real time.
 
 }  // namespace
 
@@ -75,6 +78,7 @@ void RepresentationFollower::advance_downloads() {
   }
   observe_stream_end();
   std::erase_if(entries_, [](const auto& entry) { return entry.second.download->is_done(); });
+  detect_prepared_files();
   start_downloads();
   check_progress();
 }
@@ -279,6 +283,56 @@ void RepresentationFollower::search_old_files() {
       representation_.is_chunked() ? max_lead : representation_.to_duration(segment->duration);
   if (get_availability_time(*segment) - get_period_time() <= max_wait_duration)
     start_download(*segment);
+}
+
+// Files that are older than their initialization segment are a previous run's, or were prepared
+// before the stream. Only the second kind was written much faster than real time.
+void RepresentationFollower::detect_prepared_files() {
+  if (newest_ || evidence_.has_prepared_files || entries_.empty()) return;
+  if (!probe_ || (!probe_->download && probe_->is_ahead)) start_probe();
+  if (!probe_ || !probe_->download) return;
+  const Response& response = probe_->download->get_response();
+  if (response.state == ResponseState::waiting) return;
+  if (response.state == ResponseState::failed && !response.is_absent()) {
+    std::ignore = probe_->download->poll_completion();  // It repeats the request.
+    return;
+  }
+  evidence_.has_prepared_files =
+      !response.is_absent() && response.modification_time &&
+      response.modification_time < evidence_.min_modification_time &&
+      std::chrono::abs(*response.modification_time - probe_->outdated_time) <=
+          probe_->distance / min_preparation_speed;
+  probe_->download.reset();
+  if (!evidence_.has_prepared_files) return;
+  entries_.clear();
+  update_next_segments();
+}
+
+// It requests an earlier segment. At a period's start there is none, so it tries a later one first.
+void RepresentationFollower::start_probe() {
+  const auto is_outdated = [](const auto& pair) {
+    return pair.second.download->get_check().get_provenance() == Provenance::outdated;
+  };
+  const auto first = std::ranges::find_if(entries_, is_outdated);
+  if (first == entries_.end()) return;
+  // A running packager replaces the file by then.
+  const Duration duration = representation_.to_duration(first->second.segment.duration);
+  if (get_period_time() < get_end_time(first->second.segment) + duration + clock_tolerance) return;
+  const auto& [segment, download] =
+      std::find_if(entries_.rbegin(), entries_.rend(), is_outdated)->second;
+  const std::uint64_t tick_count =
+      segment.duration * (1 + (min_probe_distance / std::max<Duration>(duration, 1ms)));
+  const bool is_ahead =
+      representation_.to_period_time(segment.time) < representation_.to_duration(tick_count);
+  if (is_ahead && probe_) return;
+  const std::optional<DashSegment> other = representation_.find_segment(
+      is_ahead ? segment.time + tick_count : segment.time - std::min(segment.time, tick_count));
+  if (!other) return;
+  DownloadOptions options{
+      .url = get_url(*other), .max_size = max_segment_size, .is_cacheable = false};
+  probe_ = {std::make_unique<Download>(context_, std::move(options)),
+            download->get_check().get_outdated_time(), representation_.to_duration(tick_count),
+            is_ahead};
 }
 
 void RepresentationFollower::start_download(const DashSegment& segment) {

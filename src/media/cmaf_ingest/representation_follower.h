@@ -32,6 +32,14 @@ class RepresentationFollower {
     std::unique_ptr<MediaDownload> download;
   };
 
+  // The request for a segment at some distance from an outdated one.
+  struct Probe {
+    std::unique_ptr<Download> download;  // Null once it has been answered.
+    Duration outdated_time{};            // The modification time of the outdated segment.
+    Duration distance{};                 // From that one, in media time.
+    bool is_ahead = false;
+  };
+
   [[nodiscard]] Duration get_period_time() const { return context_.wall_time - timing_.start_time; }
   // These two are by the MPD, since the period's start.
   [[nodiscard]] Duration get_end_time(const DashSegment& segment) const;
@@ -50,6 +58,8 @@ class RepresentationFollower {
   void start_downloads();
   void request_overdue_segment(const DashSegment& latest);
   void search_old_files();
+  void detect_prepared_files();
+  void start_probe();
   void start_download(const DashSegment& segment);
   void observe_downloads();
   void observe_stream_end();
@@ -66,6 +76,7 @@ class RepresentationFollower {
   HttpUrl base_url_;
   RunEvidence evidence_;
   std::shared_ptr<InitializationFollower> initialization_;
+  std::optional<Probe> probe_;
   std::uint64_t first_time_ = 0;            // Of the first segment to carry.
   std::uint64_t min_required_time_ = 0;     // Earlier segments precede the origin's start.
   std::optional<DashSegment> newest_;       // The source has it.

@@ -488,6 +488,43 @@ TEST_P(NumberedSourceTest, LastSegmentOfTheLastPeriodEnds) {
 INSTANTIATE_TEST_SUITE_P(Sources, NumberedSourceTest, testing::Values(numbered_files),
                          testing::PrintToStringParamName());
 
+using DatedSourceTest = SourceEvidenceTest;
+
+TEST_P(DatedSourceTest, PreparedSegmentsMayBeOlderThanTheirInitializationSegment) {
+  run_for(5s);
+  is_packager_running = false;
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    for (const std::string track : {"video", "audio"}) {
+      server
+          .write_file(MockPackager::get_path(track, number),
+                      get_packager().get_segment(track, number))
+          .modification_time = server.time - 1h + (number * 100ms);
+    }
+  }
+  start_origin();
+  run_for(16s);
+  for (std::uint64_t number = 4; number <= 8; ++number) {
+    EXPECT_EQ(read_object(MockPackager::get_path("video", number)),
+              get_packager().get_segment("video", number));
+  }
+}
+
+TEST_P(DatedSourceTest, PackagerThatHangsAfterItsStartDoesNotReviveTheOldFiles) {
+  run_for(60s);
+  restart_packager();
+  run_for(2500ms);
+  is_packager_running = false;
+  run_for(4s);
+  start_origin();
+  run_for(60s);
+  for (std::uint64_t number = 3; number <= 30; ++number)
+    EXPECT_EQ(read_object(MockPackager::get_path("video", number)), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, DatedSourceTest,
+                         testing::Values(dated_numbered_files, dated_chunked_files),
+                         testing::PrintToStringParamName());
+
 using PeriodTest = SourceEvidenceTest;
 
 TEST_P(PeriodTest, PeriodWhoseMediaEndsEarlyIsNotReportedAfterItsEnd) {
