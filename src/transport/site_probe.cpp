@@ -1,5 +1,6 @@
 #include "transport/site_probe.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace fogrelay::inline transport {
@@ -24,17 +25,22 @@ Duration decode_distance(std::uint8_t distance) {
   return from_seconds(distance_unit_s * distance * distance);
 }
 
-void send_site_probe(Network& network, const Address& destination, PacketType type,
-                     const SiteProbe& probe) {
-  std::array<std::uint8_t, distances_offset> packet{static_cast<std::uint8_t>(type)};
+Bytes encode_site_probe(PacketType type, const SiteProbe& probe) {
+  Bytes packet(distances_offset + probe.distances.size());
+  packet[0] = static_cast<std::uint8_t>(type);
   write_big_endian(&packet[1], probe.nonce);
   write_big_endian(&packet[index_offset], probe.index);
   packet[flag_offset] = probe.site_id ? 1 : 0;
   write_big_endian(&packet[site_offset], probe.site_id.value_or(0));
   write_big_endian(&packet[site_probe_size], probe.list_hash);
-  network.send(destination,
-               ByteView{packet}.first(probe.distances.empty() ? site_probe_size : distances_offset),
-               probe.distances);
+  std::ranges::copy(probe.distances, packet.begin() + distances_offset);
+  if (probe.distances.empty()) packet.resize(site_probe_size);
+  return packet;
+}
+
+void send_site_probe(Network& network, const Address& destination, PacketType type,
+                     const SiteProbe& probe) {
+  network.send(destination, encode_site_probe(type, probe), {});
 }
 
 std::optional<SiteProbe> parse_site_probe(ByteView datagram, PacketType type) {

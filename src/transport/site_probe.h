@@ -25,9 +25,25 @@ struct SiteProbe {
   Bytes distances;
 };
 
-// In both, `type` is PacketType::site_probe or PacketType::site_probe_reply.
+// In these three, `type` is PacketType::site_probe or PacketType::site_probe_reply.
+[[nodiscard]] Bytes encode_site_probe(PacketType type, const SiteProbe& probe);
 void send_site_probe(Network& network, const Address& destination, PacketType type,
                      const SiteProbe& probe);
 [[nodiscard]] std::optional<SiteProbe> parse_site_probe(ByteView datagram, PacketType type);
+
+// A browser can also ask for its site with an ICE check, which takes no handshake. The answer's
+// mapped port, which a page can read, is then the site. See journal/site-query.md.
+inline constexpr std::uint16_t unknown_site_port = 1024;  // Also for a site id that does not fit.
+
+[[nodiscard]] constexpr std::uint16_t encode_site_port(std::optional<std::uint32_t> site_id) {
+  return site_id && *site_id < UINT16_MAX - unknown_site_port
+             ? static_cast<std::uint16_t>(unknown_site_port + 1 + *site_id)
+             : unknown_site_port;
+}
+
+[[nodiscard]] constexpr std::optional<std::uint32_t> decode_site_port(std::uint16_t port) {
+  if (port <= unknown_site_port) return std::nullopt;
+  return port - unknown_site_port - 1;
+}
 
 }  // namespace fogrelay::inline transport

@@ -28,6 +28,8 @@ struct SummingSink final : MetricSink {
 BrowserEndpoints::BrowserEndpoints(posix::EventLoop& loop, Role role) {
   const std::vector<Network*> networks = loop.list_filter_networks();
   const auto group = std::make_shared<webrtc::EndpointGroup>();
+  decltype(webrtc::EndpointOptions::find_site_id) site_finder;
+  if (role == Role::scheduler) site_finder = std::bind_front(&BrowserEndpoints::find_site_id, this);
   std::vector<NodeProxy*> filters;
   for (Network* network : networks) {
     endpoints_.push_back(webrtc::create_endpoint(
@@ -35,6 +37,7 @@ BrowserEndpoints::BrowserEndpoints(posix::EventLoop& loop, Role role) {
          .max_connection_count = max_connection_count / networks.size(),
          .max_unserved_count = max_unserved_count / networks.size(),
          .introduces_browsers = role == Role::scheduler,
+         .find_site_id = site_finder,
          .create_gcm_sender = webrtc::create_gcm_sender,
          .own_network = network,
          .group = group,
@@ -44,6 +47,16 @@ BrowserEndpoints::BrowserEndpoints(posix::EventLoop& loop, Role role) {
   }
   loop.set_input_filters(std::move(filters));
   loop.add_metric_source([this](MetricSink& sink) { collect_metrics(sink); });
+}
+
+void BrowserEndpoints::set_prefix_table(std::shared_ptr<const PrefixTable> table) {
+  const std::lock_guard lock{prefix_mutex_};
+  prefix_table_.swap(table);  // The previous table is freed outside the lock.
+}
+
+std::optional<std::uint32_t> BrowserEndpoints::find_site_id(const Address& browser) {
+  const std::lock_guard lock{prefix_mutex_};
+  return prefix_table_ ? prefix_table_->find_location(browser).site_id : std::nullopt;
 }
 
 void BrowserEndpoints::collect_metrics(MetricSink& sink) const {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/role.h"
 #include "drivers/posix/event_loop.h"
+#include "policy/prefix_table.h"
 
 namespace fogrelay::server {
 
@@ -19,10 +21,15 @@ class BrowserEndpoints {
 
   // The role's network, which reaches the browsers of all endpoints.
   [[nodiscard]] Network& get_network() { return *endpoints_.front(); }
+  // A scheduler's endpoints answer site queries from `table`. Any thread may call it.
+  void set_prefix_table(std::shared_ptr<const PrefixTable> table);
 
  private:
   void collect_metrics(MetricSink& sink) const;
+  [[nodiscard]] std::optional<std::uint32_t> find_site_id(const Address& browser);
 
+  std::mutex prefix_mutex_;
+  std::shared_ptr<const PrefixTable> prefix_table_;
   std::vector<std::unique_ptr<NodeProxy>> endpoints_;
 };
 

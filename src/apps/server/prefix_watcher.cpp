@@ -25,7 +25,7 @@ void log_table(const PrefixTable& table, const ClusterInfo& cluster) {
 
 std::jthread watch_prefix_file(std::optional<prefix_file::PrefixFile> file,
                                const ClusterInfo& cluster, posix::EventLoop& loop,
-                               scheduler::Scheduler& scheduler) {
+                               scheduler::Scheduler& scheduler, BrowserEndpoints& endpoints) {
   const auto is_invalid = std::make_shared<std::atomic<bool>>(false);
   loop.add_metric_source([is_invalid](MetricSink& sink) {
     sink.add_count("scheduler_prefix_file_invalid",
@@ -33,12 +33,14 @@ std::jthread watch_prefix_file(std::optional<prefix_file::PrefixFile> file,
                    is_invalid->load());
   });
   if (!file) return {};
+  endpoints.set_prefix_table(file->get_table());
   log_table(*file->get_table(), cluster);
   return start_periodic_thread(poll_interval, [&, is_invalid, file = std::move(*file)]() mutable {
     try {
       if (!file.poll_file()) return;
       loop.post(
           [&scheduler, table = file.get_table()](TimePoint) { scheduler.set_prefix_table(table); });
+      endpoints.set_prefix_table(file.get_table());
       log_table(*file.get_table(), cluster);
       *is_invalid = false;
     } catch (const std::exception& error) {

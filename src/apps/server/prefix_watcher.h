@@ -1,8 +1,9 @@
-// Gives a scheduler each new version of its prefix file.
+// Gives a scheduler and its WebRTC endpoints each new version of its prefix file.
 #pragma once
 
 #include <thread>
 
+#include "apps/server/browser_endpoints.h"
 #include "drivers/posix/event_loop.h"
 #include "drivers/prefix_file/prefix_file.h"
 #include "roles/scheduler/scheduler.h"
@@ -13,6 +14,7 @@ namespace fogrelay::server {
 // runs. The references must outlive the thread.
 [[nodiscard]] std::jthread watch_prefix_file(std::optional<prefix_file::PrefixFile> file,
                                              const ClusterInfo& cluster, posix::EventLoop& loop,
-                                             scheduler::Scheduler& scheduler);
+                                             scheduler::Scheduler& scheduler,
+                                             BrowserEndpoints& endpoints);
 
 }  // namespace fogrelay::server

@@ -97,8 +97,8 @@ class ServerHost {
   [[nodiscard]] posix::EventLoop& get_loop() { return loop_; }
 
   // Returns the network for a role that serves browsers too.
-  [[nodiscard]] Network& accept_browsers() {
-    return endpoints_.emplace(loop_, name_.role).get_network();
+  [[nodiscard]] BrowserEndpoints& accept_browsers() {
+    return endpoints_.emplace(loop_, name_.role);
   }
 
   // The result must not outlive `role`.
@@ -328,7 +328,8 @@ void run_edge(EdgeFile file, const std::filesystem::path& config_path) {
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   file.config.get_input_delay = [&host] { return host.get_loop().get_backlog_duration(); };
-  edge = edge::create_edge(file.config, host.accept_browsers(), posix::get_monotonic_time());
+  edge = edge::create_edge(file.config, host.accept_browsers().get_network(),
+                           posix::get_monotonic_time());
   host.get_loop().set_input_decoder(*edge);
   admin::AdminTarget target = create_admin_target(*edge, file.config.cluster->settings);
   viewers.extend_target(target);
@@ -349,11 +350,12 @@ void run_scheduler(SchedulerFile file) {
   file.config.receipt_key = load_receipt_key(file.host.state_directory);
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
-  const std::unique_ptr<scheduler::Scheduler> scheduler =
-      scheduler::create_scheduler(file.config, host.accept_browsers(), posix::get_monotonic_time());
+  BrowserEndpoints& endpoints = host.accept_browsers();
+  const std::unique_ptr<scheduler::Scheduler> scheduler = scheduler::create_scheduler(
+      file.config, endpoints.get_network(), posix::get_monotonic_time());
   file.config.prefix_table.reset();  // A reload then frees it.
   const std::jthread watcher = watch_prefix_file(std::move(file.prefixes), *file.config.cluster,
-                                                 host.get_loop(), *scheduler);
+                                                 host.get_loop(), *scheduler, endpoints);
   admin::AdminTarget target = create_admin_target(*scheduler);
   FleetRecords records{*scheduler, file.config, file.host.state_directory, host.get_loop()};
   records.extend_target(target);

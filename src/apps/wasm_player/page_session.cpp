@@ -140,6 +140,8 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     network_.handle_failure(message.at("id"));
   } else if (type == "natBehavior") {
     network_.handle_nat_behavior({message.at("hasDependentMapping"), message.at("filtersByPort")});
+  } else if (type == "sitePort") {
+    network_.handle_site_port(message.at("port"));
   } else if (type == "setToken") {
     player_->set_token(read_token(message));
     options_["token"] = message.at("token");
@@ -200,6 +202,12 @@ void PageSession::probe_nat(const Address& edge, const Address& scheduler) {
                 {"edge", format_address(edge)},
                 {"scheduler", format_address(scheduler)},
                 {"timeoutMs", to_milliseconds(wasm::nat_probe_timeout)}});
+}
+
+void PageSession::query_site(const Address& scheduler) {
+  post_message({{"type", "querySite"},
+                {"scheduler", format_address(scheduler)},
+                {"timeoutMs", to_milliseconds(wasm::site_query_timeout)}});
 }
 
 std::vector<Address> PageSession::resolve_host(const std::string& host_port) {

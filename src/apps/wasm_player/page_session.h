@@ -34,6 +34,7 @@ class PageSession final : private wasm::ConnectionHost {
   void send_message(wasm::ConnectionId id, ByteView message) override;
   void close_connection(wasm::ConnectionId id) override;
   void probe_nat(const Address& edge, const Address& scheduler) override;
+  void query_site(const Address& scheduler) override;
   [[nodiscard]] std::vector<Address> resolve_host(const std::string& host_port);
   void start_player(std::shared_ptr<const ClusterInfo> cluster);
   void change_stream(const nlohmann::json& message);

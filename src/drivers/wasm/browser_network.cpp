@@ -25,13 +25,16 @@ constexpr Duration min_outage_duration = 1s;
 constexpr Duration max_suspension = 20s;
 constexpr Duration min_nat_behavior_lifetime = 30s;
 constexpr Duration fog_idle_timeout = 5s;
+constexpr Duration site_probe_idle_timeout = 5s;
 constexpr Duration server_idle_timeout =
     10min;  // A new connection delays a repair by 4 round trips.
 
 }  // namespace
 
 void BrowserNetwork::send(const Address& destination, ByteView header, ByteView payload) {
+  if (payload.empty() && try_query_site(destination, header)) return;
   PeerConnection& connection = open_if_absent(destination);
+  connection.has_only_site_probes &= has_packet_type(header, PacketType::site_probe);
   if (connection.state == State::unreachable) {
     connection.activity_time = now_;
     return;
@@ -51,6 +54,26 @@ void BrowserNetwork::send(const Address& destination, ByteView header, ByteView 
   connection.queued_messages.push_back(std::move(message));
   if (connection.queued_messages.size() > max_queued_count)
     connection.queued_messages.erase(connection.queued_messages.begin());
+}
+
+bool BrowserNetwork::try_query_site(const Address& destination, ByteView datagram) {
+  std::optional<SiteProbe> probe = parse_site_probe(datagram, PacketType::site_probe);
+  if (!probe || !can_query_site_ || is_connected(destination)) return false;
+  can_query_site_ = false;
+  site_query_ = {destination, std::move(*probe)};
+  host_.query_site(destination);
+  return true;
+}
+
+void BrowserNetwork::handle_site_port(std::uint16_t port) {
+  const std::optional<SiteQuery> query = std::exchange(site_query_, std::nullopt);
+  if (!query) return;
+  const SiteProbe reply{query->probe.nonce, query->probe.index, decode_site_port(port)};
+  // A home outside the prefix table needs the scheduler's distances.
+  if (!reply.site_id)
+    return send_site_probe(*this, query->scheduler, PacketType::site_probe, query->probe);
+  can_query_site_ = true;
+  handle_datagram_(query->scheduler, encode_site_probe(PacketType::site_probe_reply, reply));
 }
 
 bool BrowserNetwork::is_connected(const Address& destination) const {
@@ -280,6 +303,7 @@ bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
     // congested downlink can also drop a node's few packets for longer than answer_timeout.
     return get_peer_silence(connection) >= fog_idle_timeout || idle_duration >= fog_idle_timeout;
   }
+  if (connection.has_only_site_probes) return idle_duration >= site_probe_idle_timeout;
   const Duration max_silence =
       connection.peer.transport == Transport::tcp
           ? std::max(answer_timeout, tcp_timeout_round_trip_count * connection.rtt)

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/node.h"
+#include "transport/site_probe.h"
 #include "wire/rtp_payload.h"
 
 namespace fogrelay::wasm {
@@ -15,6 +16,7 @@ namespace fogrelay::wasm {
 using ConnectionId = std::uint32_t;  // Never reused.
 
 inline constexpr Duration nat_probe_timeout = 3s;
+inline constexpr Duration site_query_timeout = 3s;
 
 // The arguments of Network::request_introduction.
 struct IntroductionRoute {
@@ -32,12 +34,15 @@ class ConnectionHost {
   virtual void close_connection(ConnectionId id) = 0;
   // Calls BrowserNetwork::handle_nat_behavior within nat_probe_timeout, or not at all.
   virtual void probe_nat(const Address& edge, const Address& scheduler) = 0;
+  // Calls BrowserNetwork::handle_site_port within site_query_timeout, or not at all.
+  virtual void query_site(const Address& scheduler) = 0;
 };
 
 // Opens a connection at the first datagram to its peer, and closes it once it is idle or dead.
 // A restarted server cannot signal that it has lost a connection, and looks like a lossy path. The
 // replacement of a silent server's connection therefore opens beside it, and the first to work
-// stays. Events for a connection that it has closed are ignored.
+// stays. Events for a connection that it has closed are ignored. The first site probe of a search
+// opens no connection if an ICE check can answer it.
 class BrowserNetwork final : public Network {
  public:
   using DatagramHandler = std::function<void(const Address& source, ByteView datagram)>;
@@ -60,6 +65,7 @@ class BrowserNetwork final : public Network {
   void handle_open(ConnectionId id);
   void handle_failure(ConnectionId id);
   void handle_nat_behavior(const NatBehavior& behavior) { nat_behavior_ = behavior; }
+  void handle_site_port(std::uint16_t port);  // As for decode_site_port.
   // `message` is an RTP payload if it has a timestamp, and otherwise that of a data channel or a
   // WebSocket.
   void handle_message(ConnectionId id, std::optional<std::uint32_t> rtp_timestamp,
@@ -94,10 +100,18 @@ class BrowserNetwork final : public Network {
     bool has_ice_succeeded = false;
     bool is_fog_node = false;
     bool is_introduced = false;
+    bool has_only_site_probes = true;
     RtpPayloadDecoder decoder;
     std::vector<Bytes> queued_messages;  // Until it, or its replacement, is open.
   };
 
+  struct SiteQuery {
+    Address scheduler;
+    SiteProbe probe;
+  };
+
+  // Returns false if `datagram` is no site probe, or needs a connection.
+  [[nodiscard]] bool try_query_site(const Address& destination, ByteView datagram);
   PeerConnection& open_if_absent(const Address& peer,
                                  const std::optional<IntroductionRoute>& introduction = {});
   [[nodiscard]] PeerConnection* find_connection(ConnectionId id);
@@ -121,6 +135,8 @@ class BrowserNetwork final : public Network {
   TimePoint outage_time_ = infinite_past;   // When all connections were last silent.
   std::optional<NatBehavior> nat_behavior_;
   TimePoint nat_probe_time_ = infinite_past;
+  std::optional<SiteQuery> site_query_;  // Until its answer.
+  bool can_query_site_ = true;           // False from a query until an answer names a site.
   ConnectionId last_id_ = 0;
   boost::container::flat_map<Address, std::unique_ptr<PeerConnection>> connections_;
   std::array<PeerConnection*, 128> connection_cache_{};  // Indexed by id, modulo its size.

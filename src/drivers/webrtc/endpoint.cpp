@@ -12,12 +12,15 @@
 #include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
 #include "policy/reachability.h"
+#include "transport/site_probe.h"
 
 namespace fogrelay::webrtc {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
 constexpr std::string_view username_prefix = "fogr";
+// A scheduler that does not know this prefix sends no answer, and so names no wrong site.
+constexpr std::string_view site_query_prefix = "site:";
 constexpr std::size_t max_username_size = 160;
 constexpr std::uint16_t forbidden_code = 403;
 
@@ -120,6 +123,7 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
         network_(network),
         own_network_(options.own_network != nullptr ? *options.own_network : network),
         introduces_browsers_(options.introduces_browsers),
+        find_site_id_(options.find_site_id),
         create_gcm_sender_(options.create_gcm_sender),
         acceptor_(options.max_handshake_count, options.execute_task, create_gcm_sender_ != nullptr,
                   *this),
@@ -180,6 +184,10 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
                    acceptor_.get_refused_count());
     sink.add_count("webrtc_cookie_demands_total", "DTLS hellos answered with a cookie.",
                    acceptor_.get_cookie_count());
+    if (find_site_id_) {
+      sink.add_count("webrtc_site_queries_total", "ICE checks answered with the browser's site.",
+                     site_query_count_);
+    }
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
@@ -288,6 +296,8 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
 
   void handle_stun(const Address& source, ByteView datagram) {
     const std::optional<BindingRequest> request = parse_binding_request(datagram, ice_password);
+    if (request && find_site_id_ && request->username.starts_with(site_query_prefix))
+      return answer_site_query(source, *request, datagram.size());
     if (!request || !request->username.starts_with(username_prefix) ||
         request->username.size() > max_username_size) {
       return;
@@ -318,6 +328,16 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
     }
     const ByteView response = writer.finish_message(ice_password);
     if (response.size() <= datagram.size()) send_own_datagram(source, connection, response);
+  }
+
+  void answer_site_query(const Address& source, const BindingRequest& request,
+                         std::size_t request_size) {
+    StunWriter writer{StunType::success, request.transaction_id};
+    writer.add_mapped_address({source.ip, encode_site_port(find_site_id_(source))});
+    const ByteView response = writer.finish_message(ice_password);
+    if (response.size() > request_size) return;
+    ++site_query_count_;
+    send_own_datagram(source, nullptr, response);
   }
 
   void forward_token(const Address& source, ByteView token, ByteView reverse_check) {
@@ -423,6 +443,7 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
   Network& network_;
   Network& own_network_;
   bool introduces_browsers_;
+  decltype(EndpointOptions::find_site_id) find_site_id_;
   decltype(EndpointOptions::create_gcm_sender) create_gcm_sender_;
   DtlsAcceptor acceptor_;
   SetupRetries setup_retries_;
@@ -434,6 +455,7 @@ class Endpoint final : public NodeProxy, public PeerPrefetcher, AcceptorListener
   TimePoint sweep_time_;
   std::uint64_t handshake_count_ = 0;
   std::uint64_t gcm_handshake_count_ = 0;
+  std::uint64_t site_query_count_ = 0;
 };
 
 }  // namespace

@@ -23,6 +23,8 @@ struct EndpointOptions {
   // Schedulers: an ICE check with a token is a PacketType::introduction_request. One with only
   // the browser's password is answered with an ICE check from the alternate port.
   bool introduces_browsers = false;
+  // Schedulers: answers a page's site query, on the thread that reads its ICE check.
+  std::function<std::optional<std::uint32_t>(const Address& browser)> find_site_id;
   // AES-GCM saves an edge a fifth of its CPU time for browsers, and costs 6 bytes per packet. A fog
   // node leaves it unset, because its upload is the limit. See journal/dtls-handshake.md.
   std::unique_ptr<RtpSender> (*create_gcm_sender)(const SrtpMasterKey& key) = nullptr;

@@ -26,6 +26,7 @@ export type PageMessage =
   | { type: "bufferLevel"; seconds: number | null }
   | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
+  | { type: "sitePort"; port: number }
   | { type: "setToken"; token: string }
   | { type: "updateAddresses"; cluster: string }
   | { type: "setMaxBitrate"; maxBitrateKbps: number; excludedTrackIds: number[] }
@@ -127,6 +128,13 @@ export interface NatProbeRequest {
   timeoutMs: number;
 }
 
+export interface SiteQueryRequest {
+  type: "querySite";
+  // "IP:PORT".
+  scheduler: string;
+  timeoutMs: number;
+}
+
 export type ModuleEvent = {
   [Name in keyof PlayerEventDetails]: { type: "event"; name: Name; detail: PlayerEventDetails[Name] };
 }[keyof PlayerEventDetails];
@@ -142,6 +150,7 @@ export type ModuleMessage =
   | Source
   | PeerRequest
   | NatProbeRequest
+  | SiteQueryRequest
   | ModuleEvent
   | { type: "openWebSocket"; id: number; host: string }
   | { type: "send"; id: number; bytes: Bytes }

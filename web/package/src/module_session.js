@@ -125,6 +125,8 @@ export class ModuleSession {
         return this.#peers?.sendDatagram(message);
       case "probeNat":
         return this.#peers?.probeNat(message);
+      case "querySite":
+        return this.#peers?.querySite(message);
       case "close":
         return this.#peers?.closeConnection(message.id);
       case "warning":

@@ -1,7 +1,7 @@
-// Classifies the browser's NAT with ICE checks alone. docs/protocol.md describes the exchange.
-import { formatCandidate, formatProbeDescription } from "./session_description.js";
+// Classifies the browser's NAT and finds its site, with ICE checks alone. docs/protocol.md describes the exchanges.
+import { formatCandidate, formatProbeDescription, SITE_QUERY_USERNAME } from "./session_description.js";
 
-/** @import {NatProbeRequest} from "./messages.js" */
+/** @import {NatProbeRequest, SiteQueryRequest} from "./messages.js" */
 
 const POLL_INTERVAL_MS = 20;
 // By then a browser has sent three checks, so one lost packet does not pass for a filter.
@@ -32,15 +32,35 @@ async function waitForPublicPorts(connection, candidate, signal) {
 }
 
 /**
- * The browser answers, so it is the controlled agent, and checks every candidate. Firefox reports
- * only its latest peer-reflexive candidate, so the second server is added after the first has answered.
+ * The browser answers, so it is the controlled agent, and checks every candidate.
+ * @param {RTCPeerConnection} connection
+ * @param {string} sdp
+ */
+async function answerOffer(connection, sdp) {
+  await connection.setRemoteDescription({ type: "offer", sdp });
+  await connection.setLocalDescription(await connection.createAnswer());
+}
+
+/**
+ * Returns the port in which the scheduler has encoded the site. Rejects if the scheduler does not answer.
+ * @param {RTCPeerConnection} connection A new one, which the caller closes.
+ * @param {SiteQueryRequest} request
+ */
+export async function querySitePort(connection, { scheduler, timeoutMs }) {
+  const signal = AbortSignal.timeout(timeoutMs);
+  await answerOffer(connection, formatProbeDescription(scheduler, "", SITE_QUERY_USERNAME));
+  const [port = 0] = await waitForPublicPorts(connection, formatCandidate(scheduler, 0), signal);
+  return port;
+}
+
+/**
+ * Firefox reports only its latest peer-reflexive candidate, so the second server is added after the first has answered.
  * @param {RTCPeerConnection} connection
  * @param {NatProbeRequest} request
  */
 async function testMapping(connection, { edge, scheduler, timeoutMs }) {
   const signal = AbortSignal.timeout(timeoutMs);
-  await connection.setRemoteDescription({ type: "offer", sdp: formatProbeDescription(edge) });
-  await connection.setLocalDescription(await connection.createAnswer());
+  await answerOffer(connection, formatProbeDescription(edge));
   const edgePorts = await waitForPublicPorts(connection, formatCandidate(edge, 0), signal);
   const candidate = formatCandidate(scheduler, 1);
   await connection.addIceCandidate({ candidate, sdpMLineIndex: 0 });

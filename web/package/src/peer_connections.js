@@ -2,11 +2,11 @@
 // sends datagrams on a data channel, and receives them as the RTP payloads of an audio track. An engine
 // without RTCRtpScriptTransform also receives them on the data channel.
 import { applyPrefix, discoverPrefix, isTranslatable } from "./nat64.js";
-import { detectNatBehavior } from "./nat_probe.js";
+import { detectNatBehavior, querySitePort } from "./nat_probe.js";
 import { findOpusPayloadType, formatAnswer } from "./session_description.js";
 import { MAX_BUFFERED_SIZE } from "./websocket_relay.js";
 
-/** @import {NatProbeRequest, PeerRequest} from "./messages.js" */
+/** @import {NatProbeRequest, PeerRequest, SiteQueryRequest} from "./messages.js" */
 
 // Chromium refuses a page's 501st connection, and counts closed ones until it collects them.
 const MAX_UNCOLLECTED_COUNT = 100;
@@ -92,6 +92,18 @@ export class PeerConnections {
       .then((behavior) => this.#worker.postMessage({ type: "natBehavior", ...behavior }))
       .catch(() => {}) // The module repeats a probe that has no result.
       .finally(() => connections.forEach(releaseConnection));
+  }
+
+  /** @param {SiteQueryRequest} request */
+  querySite(request) {
+    this.#parameters
+      .then(({ configuration }) => {
+        const connection = new RTCPeerConnection(configuration);
+        const scheduler = applyPrefix(request.scheduler, this.#nat64Prefix);
+        return querySitePort(connection, { ...request, scheduler }).finally(() => releaseConnection(connection));
+      })
+      .then((port) => this.#worker.postMessage({ type: "sitePort", port }))
+      .catch(() => {}); // The module then probes over a connection.
   }
 
   /** @param {number} id */

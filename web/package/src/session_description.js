@@ -5,6 +5,8 @@
 
 const FINGERPRINT =
   "88:DC:8F:77:B2:7E:F0:C8:8B:77:EE:F9:0A:EB:6E:97:1C:25:5B:51:5A:75:70:97:F2:FE:39:18:E2:BA:FC:97";
+const NODE_USERNAME = "fogr";
+export const SITE_QUERY_USERNAME = "site";
 const HOST_CANDIDATE_PRIORITY = 2130706431;
 
 /** @param {string} offer */
@@ -35,9 +37,9 @@ function formatPasswordSuffix(/** @type {string} */ offer) {
 
 /**
  * @param {string[]} mediaIds
- * @param {string} usernameSuffix
+ * @param {string} usernameFragment
  */
-function formatSessionLines(mediaIds, usernameSuffix) {
+function formatSessionLines(mediaIds, usernameFragment) {
   return [
     "v=0",
     "o=- 0 0 IN IP4 0.0.0.0",
@@ -45,7 +47,7 @@ function formatSessionLines(mediaIds, usernameSuffix) {
     "t=0 0",
     `a=group:BUNDLE ${mediaIds.join(" ")}`,
     `a=fingerprint:sha-256 ${FINGERPRINT}`,
-    `a=ice-ufrag:fogr${usernameSuffix}`,
+    `a=ice-ufrag:${usernameFragment}`,
     "a=ice-pwd:fogrelayfogrelayfogrelay",
   ];
 }
@@ -68,10 +70,10 @@ function formatDataLines(mediaId, dtlsRole) {
 const listMediaIds = (offer) => [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1] ?? "");
 
 /** An offer, or the answer to `offer`, that makes the browser the DTLS server, so that it starts no handshake. */
-export function formatProbeDescription(/** @type {string} */ address, offer = "") {
+export function formatProbeDescription(/** @type {string} */ address, offer = "", username = NODE_USERNAME) {
   const [mediaId = "0"] = listMediaIds(offer);
   const usernameSuffix = offer && formatPasswordSuffix(offer);
-  const lines = [...formatSessionLines([mediaId], usernameSuffix), ...formatDataLines(mediaId, "active")];
+  const lines = [...formatSessionLines([mediaId], username + usernameSuffix), ...formatDataLines(mediaId, "active")];
   return [...lines, ...formatCandidateLines([address]), ""].join("\r\n");
 }
 
@@ -102,7 +104,7 @@ export function formatAnswer(offer, { addresses, introduction }) {
     index === mediaIds.length - 1 ? formatDataLines(id, "passive") : formatAudioLines(id, findOpusPayloadType(offer)),
   );
   return [
-    ...formatSessionLines(mediaIds, introduction && introduction + formatPasswordSuffix(offer)),
+    ...formatSessionLines(mediaIds, NODE_USERNAME + (introduction && introduction + formatPasswordSuffix(offer))),
     "a=ice-lite",
     ...firstSection,
     // A browser checks candidates in turn, so the scheduler's check precedes the node's, and the node's punch leaves

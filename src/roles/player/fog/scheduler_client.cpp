@@ -51,6 +51,13 @@ void SchedulerClient::locate_site(TimePoint now) {
   can_search_ = locator_.try_select_site(now, site_timeout) && !awaits_nat_type;
 }
 
+void SchedulerClient::send_hello() {
+  // A browser's hello opens a connection, so it waits until the site has selected the scheduler.
+  const bool awaits_site = schedulers_.front().get_network().has_socket_per_peer() &&
+                           sites_.needs_home_site() && !sites_.get_home_site_id();
+  if (!awaits_site) schedulers_.send_hello();
+}
+
 bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (locator_.handle_datagram(now, datagram)) return true;
   SchedulerConnection* scheduler = schedulers_.find_server(source, datagram);

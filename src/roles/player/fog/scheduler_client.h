@@ -22,7 +22,7 @@ class SchedulerClient {
   // Call in each tick of a player that may use fog nodes, before SiteSelector::update_sites.
   void locate_site(TimePoint now);
   // Starts a handshake, which also reveals the player's NAT type and whether UDP works.
-  void send_hello() { schedulers_.send_hello(); }
+  void send_hello();
   // Returns false if the datagram is from none of the schedulers.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   // A starved player searches more often, and may release its fog stripes. A `batch_size` below

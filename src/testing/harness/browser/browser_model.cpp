@@ -30,6 +30,7 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
   if (nat_probe_ && source.transport == Transport::udp) {
     nat_probe_->handle_datagram(now, source, datagram);
   }
+  if (site_query_) site_query_->handle_datagram(source, datagram);
   PeerConnection* found = find_connection(source, datagram);
   if (found == nullptr) return;
   PeerConnection& connection = *found;
@@ -68,6 +69,11 @@ void BrowserModel::handle_timeout(TimePoint now) {
     const std::optional<NatBehavior> behavior = nat_probe_->handle_timeout(now);
     if (behavior) driver_.handle_nat_behavior(*behavior);
     if (behavior || nat_probe_->has_expired(now)) nat_probe_.reset();
+  }
+  if (site_query_) {
+    const std::optional<std::uint16_t> port = site_query_->handle_timeout(now);
+    if (port || site_query_->has_expired(now)) site_query_.reset();
+    if (port) driver_.handle_site_port(*port);
   }
   NodeProxy::handle_timeout(now);
   driver_.check_connections();

@@ -26,7 +26,8 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({next_timeout_, NodeProxy::get_next_timeout(),
-                     nat_probe_ ? nat_probe_->get_next_timeout() : infinite_future});
+                     nat_probe_ ? nat_probe_->get_next_timeout() : infinite_future,
+                     site_query_ ? site_query_->get_next_timeout() : infinite_future});
   }
   // True if the browser has an open connection whose packets come from `source`.
   [[nodiscard]] bool has_open_connection(const Address& source) const;
@@ -84,6 +85,9 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void probe_nat(const Address& edge, const Address& scheduler) override {
     nat_probe_ = std::make_unique<NatProbeModel>(socket_, now_, edge, scheduler);
   }
+  void query_site(const Address& scheduler) override {
+    site_query_ = std::make_unique<SiteQueryModel>(socket_, now_, scheduler);
+  }
   // Returns null if no connection expects the datagram. An ICE check from a peer adds a candidate.
   [[nodiscard]] PeerConnection* find_connection(const Address& source, ByteView datagram);
   // True once a replacement has keys. The node has then overwritten those of `connection`.
@@ -94,6 +98,7 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   Network& socket_;
   Transport transport_;
   std::unique_ptr<NatProbeModel> nat_probe_;
+  std::unique_ptr<SiteQueryModel> site_query_;
   // A connection and its replacement have the same peer, and in the model also the same socket.
   boost::container::flat_map<ConnectionKey, std::unique_ptr<PeerConnection>> connections_;
   boost::container::flat_map<wasm::ConnectionId, ConnectionKey> keys_;

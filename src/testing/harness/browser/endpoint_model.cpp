@@ -1,14 +1,15 @@
 #include "testing/harness/browser/endpoint_model.h"
 
 #include "base/byte_writer.h"
+#include "transport/site_probe.h"
 
 namespace fogrelay::harness {
 namespace {
 
-Bytes write_answer(const Address& browser, WebRtcStep step) {
+Bytes write_answer(std::uint16_t mapped_port, WebRtcStep step) {
   Bytes answer;
   append_bytes(answer, write_webrtc_header(step, true));
-  append_integer<std::uint16_t>(answer, browser.port);
+  append_integer<std::uint16_t>(answer, mapped_port);
   answer.resize(answer_wire_sizes.at(static_cast<std::size_t>(step)) - ipv4_udp_overhead);
   return answer;
 }
@@ -47,14 +48,15 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
   }
   if (!is_webrtc_packet(source, datagram)) return NodeProxy::handle_datagram(now, source, datagram);
   const auto step = static_cast<WebRtcStep>(datagram[1]);
-  if (step == WebRtcStep::acknowledgement) return;
+  if (step == WebRtcStep::acknowledgement || (step == WebRtcStep::site_query && !prefix_table_))
+    return;
   if (step == WebRtcStep::introduction) {
     Bytes request{datagram.begin() + 1, datagram.end()};
     request[0] = static_cast<std::uint8_t>(PacketType::introduction_request);
-    append_bytes(request, write_answer(source, WebRtcStep::reverse_check));
+    append_bytes(request, write_answer(source.port, WebRtcStep::reverse_check));
     NodeProxy::handle_datagram(now, source, request);
   } else if (step == WebRtcStep::reverse_check) {
-    return send_from_alternate_port(source, write_answer(source, step));
+    return send_from_alternate_port(source, write_answer(source.port, step));
   }
   const auto entry = browsers_.find(source);
   if (source.transport == Transport::tcp) {
@@ -111,7 +113,8 @@ void EndpointModel::send_in_background(std::size_t wire_size, BackgroundTask tas
 
 void EndpointModel::send_answer(TimePoint now, const Address& browser, WebRtcStep step) {
   const std::size_t min_wire_size = browser.get_wire_overhead() + 2;
-  const bool is_established = step >= WebRtcStep::consent && step != WebRtcStep::mapping_check;
+  const bool is_established = step >= WebRtcStep::consent && step != WebRtcStep::mapping_check &&
+                              step != WebRtcStep::site_query;
   std::size_t wire_size = answer_wire_sizes.at(static_cast<std::size_t>(step));
   if (is_established) {
     const auto credit = std::min(static_cast<std::size_t>(saved_size_), wire_size - min_wire_size);
@@ -120,7 +123,11 @@ void EndpointModel::send_answer(TimePoint now, const Address& browser, WebRtcSte
   }
   if (reserve_upload(now, wire_size,
                      is_established ? TrafficClass::control : TrafficClass::unauthenticated)) {
-    const Bytes answer = write_answer(browser, step);
+    const Bytes answer =
+        write_answer(step == WebRtcStep::site_query
+                         ? encode_site_port(prefix_table_->find_location(browser).site_id)
+                         : browser.port,
+                     step);
     NodeProxy::send(browser, ByteView{answer}.first(2),
                     ByteView{answer}.subspan(2, wire_size - min_wire_size));
   }

@@ -8,14 +8,20 @@
 
 #include "base/node_proxy.h"
 #include "drivers/webrtc/setup_retries.h"
+#include "policy/prefix_table.h"
 #include "testing/harness/browser/webrtc_packets.h"
 
 namespace fogrelay::harness {
 
 class EndpointModel final : public NodeProxy {
  public:
-  EndpointModel(Network& network, bool uses_gcm, Duration acknowledgement_delay = {})
-      : NodeProxy(network), uses_gcm_(uses_gcm), acknowledgement_delay_(acknowledgement_delay) {}
+  // `prefix_table` is that of a scheduler, and null for other roles.
+  EndpointModel(Network& network, bool uses_gcm, Duration acknowledgement_delay = {},
+                std::shared_ptr<const PrefixTable> prefix_table = nullptr)
+      : NodeProxy(network),
+        uses_gcm_(uses_gcm),
+        acknowledgement_delay_(acknowledgement_delay),
+        prefix_table_(std::move(prefix_table)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void send(const Address& destination, ByteView header, ByteView payload) override;
@@ -43,6 +49,7 @@ class EndpointModel final : public NodeProxy {
   std::unordered_map<Address, Browser> browsers_;
   bool uses_gcm_;
   Duration acknowledgement_delay_;
+  std::shared_ptr<const PrefixTable> prefix_table_;
   std::deque<std::pair<TimePoint, Address>> acknowledgement_timers_;
   // Of the tags of AES-GCM, until the role is charged. The packets keep their size.
   std::shared_ptr<std::atomic<std::size_t>> excess_size_ =

@@ -12,6 +12,29 @@ constexpr Duration second_candidate_delay = 190ms;  // Chromium checks the first
 
 }  // namespace
 
+SiteQueryModel::SiteQueryModel(Network& network, TimePoint now, const Address& scheduler)
+    : network_(network),
+      scheduler_(scheduler),
+      start_time_(now + connection_creation_duration),
+      check_{start_time_, min_ice_retry_interval} {}
+
+void SiteQueryModel::handle_datagram(const Address& source, ByteView datagram) {
+  if (source == scheduler_ && is_answer(datagram, WebRtcStep::site_query))
+    port_ = read_big_endian<std::uint16_t>(&datagram[2]);
+}
+
+std::optional<std::uint16_t> SiteQueryModel::handle_timeout(TimePoint now) {
+  if (now < next_timeout_) return std::nullopt;
+  next_timeout_ = now + poll_interval;
+  if (!port_ && check_.take_if_due(now))
+    network_.send(scheduler_, write_webrtc_header(WebRtcStep::site_query, false), {});
+  return port_;
+}
+
+bool SiteQueryModel::has_expired(TimePoint now) const {
+  return now - start_time_ >= wasm::site_query_timeout;
+}
+
 NatProbeModel::NatProbeModel(Network& network, TimePoint now, const Address& edge,
                              const Address& scheduler)
     : network_(network),
@@ -52,7 +75,7 @@ bool NatProbeModel::has_expired(TimePoint now) const {
   return now - start_time_ >= wasm::nat_probe_timeout;
 }
 
-bool NatProbeModel::Check::take_if_due(TimePoint now) {
+bool CheckTimer::take_if_due(TimePoint now) {
   if (now < send_time) return false;
   send_time = now + std::exchange(retry_interval, 2 * retry_interval);
   return true;

@@ -21,10 +21,11 @@ enum class WebRtcStep : std::uint8_t {
   reverse_check,
   // A node answers each of the role's datagrams with it, and a data channel every second one.
   acknowledgement,
+  site_query,  // A scheduler's answer continues with encode_site_port.
 };
 
 // Over IPv4, by WebRtcStep.
-inline constexpr std::array<std::size_t, 10> answer_wire_sizes{consent_response_size,
+inline constexpr std::array<std::size_t, 11> answer_wire_sizes{consent_response_size,
                                                                540,
                                                                95,
                                                                146,
@@ -33,7 +34,8 @@ inline constexpr std::array<std::size_t, 10> answer_wire_sizes{consent_response_
                                                                88,
                                                                consent_response_size,
                                                                200,
-                                                               sctp_acknowledgement_size};
+                                                               sctp_acknowledgement_size,
+                                                               consent_response_size};
 
 // Of an RTCPeerConnection, among 20.
 inline constexpr Duration connection_creation_duration = 100ms;

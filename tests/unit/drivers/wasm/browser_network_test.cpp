@@ -33,7 +33,9 @@ class BrowserNetworkTest : public testing::Test, private ConnectionHost {
   const Address tcp_peer{udp_peer.ip, udp_peer.port, Transport::tcp};
   const Bytes request = Bytes(20, static_cast<std::uint8_t>(PacketType::sealed));
   TimePoint now;
+  const Bytes site_probe = encode_site_probe(PacketType::site_probe, {.nonce = 7, .index = 1});
   int nat_probe_count = 0;
+  int site_query_count = 0;
   std::map<ConnectionId, HostConnection> connections;
   std::vector<std::pair<Address, Bytes>> datagrams;
   BrowserNetwork network{*this, [this](const Address& source, ByteView datagram) {
@@ -53,7 +55,43 @@ class BrowserNetworkTest : public testing::Test, private ConnectionHost {
   void probe_nat(const Address& /*edge*/, const Address& /*scheduler*/) override {
     ++nat_probe_count;
   }
+  void query_site(const Address& /*scheduler*/) override { ++site_query_count; }
 };
+
+TEST_F(BrowserNetworkTest, AnswersEachSiteProbeOfAListedHomeWithoutAConnection) {
+  for (const std::uint32_t site_id : {0, 299}) {
+    datagrams.clear();
+    network.send(udp_peer, site_probe, {});
+    network.handle_site_port(encode_site_port(site_id));
+    network.handle_site_port(encode_site_port(5));  // Without a query.
+    const Bytes reply = encode_site_probe(PacketType::site_probe_reply,
+                                          {.nonce = 7, .index = 1, .site_id = site_id});
+    EXPECT_THAT(datagrams, ElementsAre(testing::Pair(udp_peer, reply)));
+  }
+  EXPECT_EQ(site_query_count, 2);
+  EXPECT_EQ(network.get_attempt_count(), 0);
+}
+
+TEST_F(BrowserNetworkTest, SendsTheSiteProbeOverAConnectionIfThePortNamesNoSite) {
+  network.send(udp_peer, site_probe, {});
+  network.handle_site_port(encode_site_port(100'000));
+  network.handle_open(1);
+  EXPECT_THAT(connections.at(1).messages, ElementsAre(site_probe));
+  EXPECT_THAT(datagrams, IsEmpty());
+}
+
+TEST_F(BrowserNetworkTest, ProbesOverConnectionsAfterAnUnansweredQueryAndClosesTheUnusedOnes) {
+  const Address other_peer = Address::from_ipv4(2, 7000);
+  for (const Address& peer : {udp_peer, udp_peer, other_peer}) network.send(peer, site_probe, {});
+  EXPECT_EQ(site_query_count, 1);
+  network.send(other_peer, request, {});
+  for (const ConnectionId id : {1, 2}) {
+    network.handle_open(id);
+    receive_datagram(id, request);
+  }
+  advance_time(6s);
+  EXPECT_THAT(connections, ElementsAre(Key(2)));
+}
 
 TEST_F(BrowserNetworkTest, ProbesTheNatUntilItHasAResultAndAgainAfterAnOutage) {
   const auto run_for = [&](Duration duration, bool has_traffic) {

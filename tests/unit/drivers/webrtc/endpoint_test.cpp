@@ -15,6 +15,7 @@
 #include "support/hex.h"
 #include "support/recording_network.h"
 #include "testing/webrtc_client/webrtc_client.h"
+#include "transport/site_probe.h"
 
 namespace fogrelay::webrtc {
 namespace {
@@ -533,6 +534,26 @@ TEST_F(EndpointTest, ASchedulerWritesAnIceCheckUnderTheBrowsersPassword) {
   const ByteView forwarded_check = ByteView{role.datagrams[0].second}.subspan(3);
   EXPECT_EQ(parse_binding_request(forwarded_check, "secret").value_or(BindingRequest{}).username,
             "abcd:fogr0aff+secret");
+}
+
+TEST_F(EndpointTest, OnlyASchedulerAnswersASiteQueryAndMapsThePortToTheSite) {
+  const Bytes query = write_ice_check("site:abcd");
+  start_endpoint({});
+  endpoint->handle_datagram(now, Address::from_ipv4(1, 1), query);
+  EXPECT_THAT(network.datagrams, IsEmpty());
+
+  start_endpoint({.find_site_id = [](const Address& browser) {
+    return browser.get_ipv4() == 1 ? std::optional{299U} : std::nullopt;
+  }});
+  const auto query_site_id = [&](std::uint32_t ip) {
+    endpoint->handle_datagram(now, Address::from_ipv4(ip, 40'000), query);
+    constexpr std::size_t port_offset = 26;  // In XOR-MAPPED-ADDRESS, the first attribute.
+    const Bytes response = network.take_datagrams().at(0).bytes;
+    return decode_site_port(read_big_endian<std::uint16_t>(&response.at(port_offset)) ^ 0x2112);
+  };
+  EXPECT_EQ(query_site_id(1), 299);
+  EXPECT_EQ(query_site_id(2), std::nullopt);
+  EXPECT_THAT(role.datagrams, IsEmpty());
 }
 
 TEST_F(EndpointTest, APeerCannotChooseTheBytesThatFollowItsToken) {
