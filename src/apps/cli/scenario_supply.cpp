@@ -115,7 +115,7 @@ Supply describe_supply(const scenario::Scenario& scenario) {
                 .peak_ratio = scenario.stream.peak_ratio,
                 .buffer = harness::compute_stream_buffer(scenario, harness::RunOptions{}.warm_up),
                 .viewer_count = viewer_count,
-                .site_count = scenario.edges.site_count,
+                .site_count = static_cast<std::uint32_t>(world.get_nodes(Role::edge).size()),
                 .lower_rates_kbps = scenario.stream.lower_renditions_kbps};
   supply.settings.expected_viewers =
       std::min<std::uint64_t>(scenario.stream.expected_viewers, UINT32_MAX);

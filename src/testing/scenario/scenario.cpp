@@ -93,6 +93,7 @@ void apply_scale(Scenario& scenario, double scale) {
   scenario.edges.total_mbps *= scale;
   scenario.edges.edge_core_count *= scale;
   scenario.edges.scheduler_core_count *= scale;
+  scenario.edges.max_scheduler_core_count *= scale;
   scenario.stream.expected_viewers = scale_count(scenario.stream.expected_viewers, scale);
   for (FogGroup& group : scenario.fog) group.count = scale_count(group.count, scale);
   for (PlayerGroup& group : scenario.players) group.count = scale_count(group.count, scale);

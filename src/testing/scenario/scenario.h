@@ -48,6 +48,9 @@ struct EdgeSpec {
   double unknown_location_fraction = 0;
   double edge_core_count = 0;  // These two are of all sites together. 0: unlimited.
   double scheduler_core_count = 0;
+  // A site whose expected share of scheduler_core_count is larger has further edges and schedulers.
+  // 0: no limit.
+  double max_scheduler_core_count = 0;
 };
 
 // The keys that [[fog]] and [[players]] share.

@@ -125,6 +125,12 @@ EdgeSpec read_edges(const config_file::ConfigTable& table) {
   read_fraction(table, "unknown_location_fraction", edges.unknown_location_fraction);
   read_core_count(table, "edge_core_count", edges.edge_core_count);
   read_core_count(table, "scheduler_core_count", edges.scheduler_core_count);
+  read_core_count(table, "max_scheduler_core_count", edges.max_scheduler_core_count);
+  if (edges.max_scheduler_core_count > 0 &&
+      edges.scheduler_core_count > max_site_count * edges.max_scheduler_core_count) {
+    table.reject_value("max_scheduler_core_count",
+                       fmt::format("expected at least scheduler_core_count / {}", max_site_count));
+  }
   return edges;
 }
 

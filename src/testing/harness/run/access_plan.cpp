@@ -85,7 +85,7 @@ void describe_access(const World& world, const std::vector<Action>& actions,
                      checker::RunDescription& description) {
   const scenario::Scenario& scenario = world.get_scenario();
   if (!scenario::has_access_events(scenario)) return;
-  description.do_restarts_keep_admission = scenario.edges.site_count <= restart_edge_count;
+  description.do_restarts_keep_admission = world.get_nodes(Role::edge).size() <= restart_edge_count;
   AccountTimeline accounts{world, actions};
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     if (scenario.events[index].kind != scenario::EventKind::control) continue;

@@ -48,14 +48,16 @@ FrameSchedule create_frames(scenario::Scenario scenario, const RunOptions& optio
 std::shared_ptr<const ClusterInfo> create_cluster(const RunPlan& plan) {
   auto cluster = std::make_shared<ClusterInfo>();
   cluster->settings = create_settings(plan.get_scenario(), plan.options);
-  for (std::uint32_t site = 0; site < plan.get_scenario().edges.site_count; ++site) {
+  for (const NodeIndex scheduler : plan.world.get_nodes(Role::scheduler)) {
+    const std::uint32_t id = plan.world.get_role_index(scheduler);
     cluster->sites.push_back(
-        {.id = site,
-         .edge = plan.world.get_address(plan.world.get_first_node(Role::edge) + site),
-         .scheduler = plan.world.get_address(plan.world.get_first_node(Role::scheduler) + site)});
+        {.id = id,
+         .edge = plan.world.get_address(plan.world.get_first_node(Role::edge) + id),
+         .scheduler = plan.world.get_address(scheduler)});
+    if (const std::uint32_t site = plan.world.get_node(scheduler).site; site != id)
+      cluster->sites.back().parent_id = site;
     // An operator knows the cores of each scheduler.
-    const double core_count =
-        plan.world.get_core_count(plan.world.get_first_node(Role::scheduler) + site);
+    const double core_count = plan.world.get_core_count(scheduler);
     if (core_count > 0) {
       cluster->sites.back().scheduler_weight = static_cast<std::uint32_t>(
           std::ceil(1e5 * core_count / plan.get_scenario().edges.scheduler_core_count));

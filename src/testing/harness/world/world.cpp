@@ -33,9 +33,30 @@ class ZipfDistribution {
                                       cumulative_weights_.begin());
   }
 
+  [[nodiscard]] double get_probability(std::uint32_t rank) const {
+    return (cumulative_weights_[rank] - (rank > 0 ? cumulative_weights_[rank - 1] : 0)) /
+           cumulative_weights_.back();
+  }
+
  private:
   std::vector<double> cumulative_weights_;
 };
+
+// Returns the site of each entry of the site list.
+std::vector<std::uint16_t> list_entry_sites(const scenario::EdgeSpec& edges) {
+  std::vector<std::uint16_t> sites(edges.site_count);
+  std::iota(sites.begin(), sites.end(), 0);
+  if (edges.max_scheduler_core_count == 0) return sites;
+  const ZipfDistribution audiences(edges.site_count, edges.site_skew);
+  for (std::uint32_t site = 0; site < edges.site_count; ++site) {
+    const double core_count = edges.scheduler_core_count * audiences.get_probability(site);
+    // Without the tolerance, --scale could change the count by a rounding error.
+    const auto further_count =
+        static_cast<std::size_t>(core_count / edges.max_scheduler_core_count - 1e-9);
+    sites.insert(sites.end(), further_count, static_cast<std::uint16_t>(site));
+  }
+  return sites;
+}
 
 std::uint8_t draw_isp(const std::vector<double>& shares, FastRandom& random) {
   double position = random.generate_fraction();
@@ -69,9 +90,10 @@ World::World(scenario::Scenario scenario, double bitrate_scale)
       bitrate_scale_(bitrate_scale),
       site_pair_seed_(derive_seed(scenario_.seed, RandomPurpose::site_pair, 0)),
       min_path_delay_(compute_min_path_delay(scenario_)) {
+  const std::vector<std::uint16_t> entry_sites = list_entry_sites(scenario_.edges);
   const std::array<std::uint64_t, role_count> counts{
-      scenario_.origin_count, scenario_.edges.site_count, scenario_.edges.site_count,
-      count_members(scenario_.fog), count_members(scenario_.players)};
+      scenario_.origin_count, entry_sites.size(), entry_sites.size(), count_members(scenario_.fog),
+      count_members(scenario_.players)};
   if (counts[3] + counts[4] > scenario::max_home_count) {
     throw std::invalid_argument(fmt::format("{} fog nodes and {} players exceed the limit of {}",
                                             counts[3], counts[4], scenario::max_home_count));
@@ -80,25 +102,25 @@ World::World(scenario::Scenario scenario, double bitrate_scale)
     first_nodes_[role + 1] = first_nodes_[role] + static_cast<NodeIndex>(counts[role]);
   }
   nodes_.reserve(get_node_count());
-  add_servers();
+  add_servers(entry_sites);
   add_homes();
   colocate_viewers();
   divide_cores();
   addresses_ = AddressPlan{nodes_};
 }
 
-void World::add_servers() {
+void World::add_servers(const std::vector<std::uint16_t>& entry_sites) {
   const std::uint32_t site_count = scenario_.edges.site_count;
   for (std::uint32_t index = 0; index < scenario_.origin_count; ++index) {
     nodes_.push_back(
         {.role = Role::origin, .site = static_cast<std::uint16_t>(site_count + index)});
   }
-  const auto edge_mbps = static_cast<float>(scenario_.edges.total_mbps / site_count);
+  const auto edge_mbps =
+      static_cast<float>(scenario_.edges.total_mbps / static_cast<double>(entry_sites.size()));
   for (const Role role : {Role::edge, Role::scheduler}) {
-    for (std::uint32_t site = 0; site < site_count; ++site) {
-      nodes_.push_back({.role = role,
-                        .site = static_cast<std::uint16_t>(site),
-                        .rate_mbps = role == Role::edge ? edge_mbps : 0});
+    for (const std::uint16_t site : entry_sites) {
+      nodes_.push_back(
+          {.role = role, .site = site, .rate_mbps = role == Role::edge ? edge_mbps : 0});
     }
   }
 }
@@ -111,10 +133,16 @@ void World::divide_cores() {
   for (double& audience : audiences) audience = std::max(audience, 1.0);
   const double total_audience = std::reduce(audiences.begin(), audiences.end());
   core_counts_.assign(scenario_.origin_count, 0);
-  core_counts_.insert(core_counts_.end(), edges.site_count,
-                      edges.edge_core_count / edges.site_count);
-  for (const double audience : audiences)
-    core_counts_.push_back(edges.scheduler_core_count * audience / total_audience);
+  const std::size_t edge_count = get_nodes(Role::edge).size();
+  core_counts_.insert(core_counts_.end(), edge_count,
+                      edges.edge_core_count / static_cast<double>(edge_count));
+  std::vector<double> scheduler_counts(edges.site_count);
+  for (const NodeIndex node : get_nodes(Role::scheduler)) ++scheduler_counts[nodes_[node].site];
+  for (const NodeIndex node : get_nodes(Role::scheduler)) {
+    const std::uint16_t site = nodes_[node].site;
+    core_counts_.push_back(edges.scheduler_core_count * audiences[site] / total_audience /
+                           scheduler_counts[site]);
+  }
 }
 
 void World::add_homes() {

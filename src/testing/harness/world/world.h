@@ -32,7 +32,8 @@ class World {
   [[nodiscard]] std::ranges::iota_view<NodeIndex, NodeIndex> get_nodes(Role role) const {
     return {get_first_node(role), first_nodes_[static_cast<std::size_t>(role) + 1]};
   }
-  // The index of `node` among the nodes of its role; for an edge or scheduler, its site.
+  // The index of `node` among the nodes of its role; for an edge or scheduler, the id of its entry
+  // in the site list. The entries from site_count on are the further ones of large sites.
   [[nodiscard]] std::uint32_t get_role_index(NodeIndex node) const {
     return node - get_first_node(nodes_[node].role);
   }
@@ -62,7 +63,7 @@ class World {
   }
 
  private:
-  void add_servers();
+  void add_servers(const std::vector<std::uint16_t>& entry_sites);
   void add_homes();
   void colocate_viewers();
   void divide_cores();

@@ -36,6 +36,29 @@ TEST(WorldTest, RanksPlayersAndFogNodesInOppositeZipfOrders) {
                                  std::vector<double>(expected.rbegin(), expected.rend())));
 }
 
+TEST(WorldTest, GivesALargeSiteFurtherServersOutOfTheSameCoresAndBandwidth) {
+  scenario::Scenario scenario = create_test_scenario(100, 20'000);
+  scenario.edges.site_skew = 1;  // The sites' shares are 0.48, 0.24, 0.16 and 0.12.
+  scenario.edges.total_mbps = 700;
+  scenario.edges.edge_core_count = 21;
+  scenario.edges.scheduler_core_count = 10;
+  scenario.edges.max_scheduler_core_count = 2;
+  const World world(scenario, 1);
+  std::vector<int> sites;
+  std::vector<double> core_counts;
+  for (const NodeIndex scheduler : world.get_nodes(Role::scheduler)) {
+    sites.push_back(world.get_node(scheduler).site);
+    core_counts.push_back(world.get_core_count(scheduler));
+    const NodeIndex edge = world.get_first_node(Role::edge) + world.get_role_index(scheduler);
+    EXPECT_EQ(world.get_node(edge).site, sites.back());
+    EXPECT_EQ(world.get_node(edge).rate_mbps, 100);
+    EXPECT_EQ(world.get_core_count(edge), 3);
+  }
+  EXPECT_THAT(sites, testing::ElementsAre(0, 1, 2, 3, 0, 0, 1));
+  EXPECT_THAT(core_counts,
+              testing::Pointwise(testing::DoubleNear(0.1), {1.6, 1.2, 1.6, 1.2, 1.6, 1.6, 1.2}));
+}
+
 TEST(WorldTest, NegativeFogSkewRanksFogNodesInThePlayersOrder) {
   scenario::Scenario scenario = create_test_scenario(20'000, 1);
   scenario.edges.fog_site_skew = -1;
