@@ -66,11 +66,14 @@ std::vector<LenderDirectory::Loan> LenderDirectory::plan_loans(TimePoint now, Sh
                                   : utilization < max_idle_utilization
                                       ? shortfall.slot_count
                                       : shortfall.urgent_slot_count;
-      Loan loan{.site_id = pool.site_id,
-                .slot_count = std::clamp(demand_count, 0.0, supply->free_count),
-                .node_count = std::clamp(shortfall.node_count, 0.0, supply->node_count)};
-      if (loan.slot_count == 0 && loan.node_count == 0) continue;
       const double node_size = supply->free_count / supply->node_count;
+      // What one loan cannot have must remain in `shortfall`, for the next pools.
+      const double max_node_count = std::min<double>(supply->node_count, max_lent_node_count);
+      const double max_slot_count = std::min(supply->free_count, node_size * max_lent_node_count);
+      Loan loan{.site_id = pool.site_id,
+                .slot_count = std::clamp(demand_count, 0.0, max_slot_count),
+                .node_count = std::clamp(shortfall.node_count, 0.0, max_node_count)};
+      if (loan.slot_count == 0 && loan.node_count == 0) continue;
       loan.expected_node_count = std::ceil(std::max(loan.node_count, loan.slot_count / node_size));
       loan.expected_slot_count = loan.expected_node_count * node_size;
       shortfall.slot_count -= loan.expected_slot_count;

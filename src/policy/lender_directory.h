@@ -19,6 +19,8 @@ class LenderDirectory {
  public:
   static constexpr std::size_t max_loan_count = 8;          // For one shortfall.
   static constexpr Duration min_request_interval = 1000ms;  // To one lender.
+  // Of one loan. Each node costs the borrower a handshake, so this bounds the burst.
+  static constexpr std::size_t max_lent_node_count = 256;
 
   // What a pool lacks in a range of PoolReport::groups. A count that is not positive means nothing.
   struct Shortfall {

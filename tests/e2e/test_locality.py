@@ -7,10 +7,14 @@ from collections import Counter
 from statistics import mean, median
 
 import pytest
+from browser import BROWSER_CLASSES
 from cluster import wait_for_log, wait_for_playback
 from processes import REPOSITORY, run_fogrelay, wait_until
 from stream_checks import assert_flawless_playback
 from test_bench import run_bench
+from test_home_networks import get_metrics
+from viewer_tokens import read_token_key, sign_token
+from web_viewer import WebViewer
 
 PREFIXES = """\ufeffPrefix;Site ID;ISP\r
 127.1.0.0/16;0;"North ""N"" Cable"\r
@@ -57,6 +61,15 @@ def run_scenario(directory, *options, suffix="", bitrate_scale=0.1, **fields):
     return report
 
 
+def restart_with_prefix_file(cluster, scheduler):
+    config_path = cluster.directory / f"{scheduler.name}.toml"
+    config_path.write_text('prefix_file = "prefixes.csv"\n' + config_path.read_text())
+    cluster.kill_member(scheduler)
+    process = cluster.restart_member(scheduler)
+    wait_for_log(process, "] ready")
+    return process
+
+
 @pytest.mark.slow
 def test_prefix_table_overrides_claims_and_a_reload_moves_a_viewer(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--site-count", 2, "--fog-count", 0)
@@ -66,11 +79,7 @@ def test_prefix_table_overrides_claims_and_a_reload_moves_a_viewer(start_cluster
     prefix_path.write_text(PREFIXES.format(player_site_id=1))
     schedulers = cluster.get_members("scheduler")
     for scheduler in schedulers:
-        config_path = cluster.directory / f"{scheduler.name}.toml"
-        config_path.write_text('prefix_file = "prefixes.csv"\n' + config_path.read_text())
-        cluster.kill_member(scheduler)
-        process = cluster.restart_member(scheduler)
-        wait_for_log(process, "] ready")
+        process = restart_with_prefix_file(cluster, scheduler)
 
     def read_metric(name):
         return [scheduler.get_metrics()[name] for scheduler in schedulers]
@@ -97,6 +106,54 @@ def test_prefix_table_overrides_claims_and_a_reload_moves_a_viewer(start_cluster
     assert read_metric("scheduler_prefix_file_invalid") == [0, 0]
     wait_for_playback([player], 1)
     assert_flawless_playback(player, stream_path)
+
+
+@pytest.mark.real_time
+@pytest.mark.parametrize("browser_name", BROWSER_CLASSES)
+def test_page_connects_only_to_the_scheduler_of_its_site(internet, start_servers, browser_name):
+    site_count, join_count = 3, 6
+    cluster = start_servers("--site-count", site_count)
+    for member in cluster.get_members("player"):
+        cluster.kill_member(member)
+    schedulers = cluster.get_members("scheduler")
+
+    def write_table(site_id, prefix_count):
+        """The further prefixes show in scheduler_prefixes which table a scheduler has."""
+        rows = [f"10.{index}.0.0/16,0" for index in range(prefix_count - 1)]
+        text = "\n".join(["prefix,site_id", f"0.0.0.0/0,{site_id}", *rows, ""])
+        (cluster.directory / "prefixes.csv").write_text(text)
+
+    def read_metric(name):
+        return [get_metrics(internet, scheduler)[name] for scheduler in schedulers]
+
+    def count_foreign_handshakes(viewer, site_id, prefix_count):
+        write_table(site_id, prefix_count)
+        wait_until(lambda: set(read_metric("scheduler_prefixes")) == {prefix_count}, "the table")
+        before = read_metric("webrtc_handshakes_total")
+        assignment_count = read_metric("scheduler_assignments_total")[site_id]
+        viewer.open_player_page(f"{cluster.description['web_player_url']}#token={token}")
+        wait_until(
+            lambda: read_metric("scheduler_assignments_total")[site_id] > assignment_count,
+            f"an assignment of site {site_id}",
+            45,
+        )
+        viewer.get("about:blank")
+        after = read_metric("webrtc_handshakes_total")
+        return sum(after) - sum(before) - (after[site_id] - before[site_id])
+
+    write_table(0, 1)
+    for scheduler in schedulers:
+        restart_with_prefix_file(cluster, scheduler)
+    token = sign_token(read_token_key(cluster))
+    with WebViewer(internet.add_home(), browser_name) as viewer:
+        counts = [
+            count_foreign_handshakes(viewer, index % site_count, index + 1)
+            for index in range(join_count)
+        ]
+    assert sum(read_metric("webrtc_site_queries_total")) >= join_count
+    # The token's first scheduler is foreign in four joins. A page that stalls for a second, as at
+    # the browser's start, probes over a connection too.
+    assert sum(count > 0 for count in counts) <= 2, counts
 
 
 def test_locate_prints_locations_or_the_invalid_line(tmp_path):
@@ -138,6 +195,16 @@ def test_browsers_find_their_site(tmp_path, unknown_fraction):
         tmp_path, edges=edges, suffix=suffix, bitrate_scale=1, fog_count=160, player_count=30
     )
     assert report["players"]["carried"] == 30 and report["fog_cross_site_fraction"] < 0.2
+
+
+def test_further_schedulers_of_a_large_site_share_its_homes(tmp_path):
+    edges = "site_count = 3\nsite_skew = 2\nfog_site_skew = -2\ntotal_mbps = 480\n"
+    edges += "scheduler_core_count = 4\nmax_scheduler_core_count = 1"
+    report = run_scenario(tmp_path, "--metrics", edges=edges, fog_count=480, player_count=200)
+    assert report["players"]["carried"] == 200 and report["fog_cross_site_fraction"] < 0.1
+    # Site 0 has 73% of the homes, and the entries 0, 3 and 4.
+    counts = [report["metrics"][f"scheduler-{id}"]["scheduler_tickets_total"] for id in range(5)]
+    assert all(0.15 < counts[id] / sum(counts) < 0.35 for id in (0, 3, 4)), counts
 
 
 def test_homes_of_dead_schedulers_stay_local(tmp_path):

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "policy/lender_directory.h"
+
 namespace fogrelay::scheduler {
 namespace {
-
-// Each node costs the borrower a handshake, so this bounds the burst of one request.
-constexpr std::size_t max_lent_node_count = 256;
 
 std::vector<const FogEntry*> list_candidates(const FogPool& pool, const LoanRequest& request) {
   std::vector<const FogEntry*> candidates;
@@ -33,7 +32,7 @@ std::vector<const FogEntry*> lend_nodes(FogPool& pool, const LoanRequest& reques
   std::uint64_t slot_count = 0;
   for (const bool needs_isp : {true, false}) {
     for (const FogEntry*& entry : candidates) {
-      if (lent_nodes.size() == max_lent_node_count ||
+      if (lent_nodes.size() == LenderDirectory::max_lent_node_count ||
           (lent_nodes.size() >= request.node_count && slot_count >= request.slot_count)) {
         break;
       }

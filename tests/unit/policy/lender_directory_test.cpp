@@ -45,6 +45,23 @@ TEST_F(LenderDirectoryTest, TakesTheNearestSurplusBeforeANearerPoolThatItsOwnPla
   EXPECT_THAT(plan_loans(), ElementsAre(Pair(2, 100)));
 }
 
+TEST_F(LenderDirectoryTest, DividesAShortfallThatExceedsOneLoanAmongFullSizeSites) {
+  directory.set_sites({1, 2, 3, 4});
+  for (const std::uint32_t site_id : {1, 2, 3, 4}) {  // 4,000 nodes with 100 free slots each.
+    directory.update_pool(site_id,
+                          {.slot_count = 600'000,
+                           .needed_count = 200'000,
+                           .groups = {{}, {4000, 400'000, 0, 600'000}, {}}},
+                          site_id * 10ms, now + 5s);
+  }
+  shortfall.slot_count = shortfall.urgent_slot_count = 60'000;
+  std::vector<double> node_counts;
+  for (const LenderDirectory::Loan& loan :
+       directory.plan_loans(now, shortfall, {.slot_count = 600'000, .needed_count = 600'000}))
+    node_counts.push_back(loan.expected_node_count);
+  EXPECT_THAT(node_counts, ElementsAre(256, 256, 88));
+}
+
 TEST_F(LenderDirectoryTest, CountsTheFreeSlotsOfLentNodesAgainstTheSurplus) {
   add_pool(1, 10ms, 900, 900);
   add_pool(2, 20ms, 900);

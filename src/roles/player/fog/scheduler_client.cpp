@@ -19,7 +19,8 @@ constexpr Duration max_backoff = 8s;
 constexpr Duration starved_search_interval = 1s;
 constexpr Duration extra_search_interval = 20s;
 constexpr Duration silent_retry_interval = 3s;
-constexpr Duration site_timeout = 700ms;  // Both are from the start of the join.
+constexpr Duration site_timeout = 700ms;          // These three are from the start of the join.
+constexpr Duration browser_site_timeout = 900ms;  // Its site query precedes the probes.
 constexpr Duration nat_type_timeout = 1200ms;
 constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
 
@@ -46,15 +47,14 @@ void SchedulerClient::locate_site(TimePoint now) {
   locator_.handle_timeout(now);
   start_time_ = std::min(start_time_, now);
   // A browser's connections to nodes that it cannot reach would take longer to fail than its probe.
-  const bool awaits_nat_type = schedulers_.front().get_network().has_socket_per_peer() &&
-                               !nat_type_ && now - start_time_ < nat_type_timeout;
-  can_search_ = locator_.try_select_site(now, site_timeout) && !awaits_nat_type;
+  const bool awaits_nat_type = is_browser() && !nat_type_ && now - start_time_ < nat_type_timeout;
+  can_search_ = locator_.try_select_site(now, is_browser() ? browser_site_timeout : site_timeout) &&
+                !awaits_nat_type;
 }
 
 void SchedulerClient::send_hello() {
   // A browser's hello opens a connection, so it waits until the site has selected the scheduler.
-  const bool awaits_site = schedulers_.front().get_network().has_socket_per_peer() &&
-                           sites_.needs_home_site() && !sites_.get_home_site_id();
+  const bool awaits_site = is_browser() && sites_.needs_home_site() && !sites_.get_home_site_id();
   if (!awaits_site) schedulers_.send_hello();
 }
 

@@ -56,6 +56,9 @@ class SchedulerClient {
     std::uint32_t received_grant_count = 0;
     std::optional<std::uint32_t> expected_grant_count;
   };
+  [[nodiscard]] bool is_browser() const {
+    return schedulers_.front().get_network().has_socket_per_peer();
+  }
   void handle_assignment(TimePoint now, SchedulerConnection& scheduler,
                          const Assignment& assignment);
   [[nodiscard]] bool is_search_due(TimePoint now, const DirectPlanner& planner);
