@@ -200,11 +200,13 @@ def test_browsers_find_their_site(tmp_path, unknown_fraction):
 def test_further_schedulers_of_a_large_site_share_its_homes(tmp_path):
     edges = "site_count = 3\nsite_skew = 2\nfog_site_skew = -2\ntotal_mbps = 480\n"
     edges += "scheduler_core_count = 4\nmax_scheduler_core_count = 1"
-    report = run_scenario(tmp_path, "--metrics", edges=edges, fog_count=480, player_count=200)
+    path = tmp_path / "metrics.jsonl"
+    report = run_scenario(tmp_path, "--metrics", path, edges=edges, fog_count=480, player_count=200)
     assert report["players"]["carried"] == 200 and report["fog_cross_site_fraction"] < 0.1
     # Site 0 has 73% of the homes, and the entries 0, 3 and 4.
-    counts = [report["metrics"][f"scheduler-{id}"]["scheduler_tickets_total"] for id in range(5)]
-    assert all(0.15 < counts[id] / sum(counts) < 0.35 for id in (0, 3, 4)), counts
+    last_rows = {row["source"]: row for row in map(json.loads, path.read_text().splitlines())}
+    counts = [last_rows[f"scheduler-{index}"]["scheduler_tickets_total"] for index in range(5)]
+    assert all(0.15 < counts[index] / sum(counts) < 0.35 for index in (0, 3, 4)), counts
 
 
 def test_homes_of_dead_schedulers_stay_local(tmp_path):
