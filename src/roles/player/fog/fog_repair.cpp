@@ -43,6 +43,7 @@ ChunkNeed get_chunk_need(const ChunkRepair& repair) {
   for (const FogRequest& request : chunk.fog_requests) unrequested.reset(request.stripe_index);
   return {.is_urgent = repair.is_urgent,
           .has_edge_failed = chunk.attempt_count > 0 || chunk.was_refused,
+          .can_edge_answer = repair.is_edge_idle && !chunk.was_refused,
           .is_large = count_missing_stripes(unrequested.count()) > small_repair_count,
           .has_most_stripes = chunk.stripes.get_count() > data_stripe_count / 2};
 }
@@ -51,7 +52,7 @@ ChunkNeed get_chunk_need(const ChunkRepair& repair) {
 
 void plan_retransmissions(TimePoint now, std::span<FogSource> sources, ChunkRepair& repair,
                           RetransmitBatch& batch) {
-  auto& [sequence, chunk, chunk_interval, is_urgent, expected] = repair;
+  auto& [sequence, chunk, chunk_interval, is_urgent, expected, is_edge_idle] = repair;
   const StripeSet edge_stripes{chunk.get_requested_mask()};
   const ChunkNeed need = get_chunk_need(repair);
   for (FogSource& source : sources) {

@@ -17,7 +17,8 @@ struct ChunkRepair {
   PendingChunk& chunk;
   Duration chunk_interval{};
   bool is_urgent = false;
-  StripeSet expected;  // The stripes that have arrived or are probably on their way.
+  StripeSet expected;         // The stripes that have arrived or are probably on their way.
+  bool is_edge_idle = false;  // The current edge answers, and reports no backlog.
 };
 
 // Adds the requests for lost stripes to `batch` and to the chunk, until 20 stripes are expected.

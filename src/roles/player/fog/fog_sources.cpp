@@ -404,7 +404,7 @@ void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
 }
 
 void FogSources::add_expected(TimePoint now, ChunkRepair& repair, TimePoint deadline) const {
-  auto& [sequence, chunk, chunk_interval, is_urgent, expected] = repair;
+  auto& [sequence, chunk, chunk_interval, is_urgent, expected, is_edge_idle] = repair;
   for (const FogSource& source : sources_) {
     const bool is_expected =
         source.state == SourceState::live

@@ -10,9 +10,9 @@ RetransmissionChoice choose_retransmission(const FogOption& node, const ChunkNee
       node.request == RequestState::none &&
       !(node.state == StripeState::late && node.is_silent && chunk.has_edge_failed);
   // An outage may have hit so many players that the edges could not repair it in time. A new source
-  // still has the chunks that the edges could not supply before it.
-  if (node.is_needed &&
-      (node.is_new ? chunk.has_edge_failed : node.state == StripeState::lost_in_outage)) {
+  // may have the chunks that the edges could not supply before it.
+  if (node.is_needed && (node.is_new ? chunk.has_edge_failed && !chunk.can_edge_answer
+                                     : node.state == StripeState::lost_in_outage)) {
     return {Retransmission::outage, is_expected};
   }
   if (node.is_new || node.state == StripeState::omitted) return {};

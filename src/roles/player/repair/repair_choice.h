@@ -33,6 +33,7 @@ enum class Retransmission : std::uint8_t {
 struct ChunkNeed {
   bool is_urgent = false;
   bool has_edge_failed = false;  // A request to an edge has timed out or was refused.
+  bool can_edge_answer = false;  // It has no backlog, so a timeout means a lost datagram.
   bool is_large = false;  // If all players lacked as many stripes, the edges could not supply them.
   bool has_most_stripes = false;  // Otherwise a late one is probably delayed with all the others.
 };

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "small_cluster.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -15,6 +16,24 @@ TEST(JoinStartTest, TheLastPlayerThatFitsAnEdgeSkipsNothing) {
     cluster.run_for(4s);
     EXPECT_GT(player.played_count, 45) << offset.count();
     EXPECT_EQ(player.skipped_count, 0) << offset.count();
+  }
+}
+
+TEST(JoinStartTest, AsksAnIdleEdgeAgainForACatchUpStripeThatNewSourcesLack) {
+  for (const Duration offset : {400ms, 600ms, 800ms}) {
+    SmallCluster cluster{Settings{}, 40, 40};
+    cluster.run_for(6s + offset);
+    TestNode& player = cluster.add_player();
+    int edge_packet_count = 0;
+    player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+      const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+      if (!packet || !packet->header.is_repair) return true;
+      return cluster.is_edge(source) && ++edge_packet_count != 150;
+    };
+    cluster.run_for(4s);
+    EXPECT_GT(edge_packet_count, 150) << offset.count();
+    EXPECT_EQ(player.skipped_count, 0) << offset.count();
+    EXPECT_LT(player.max_delay, offset + 400ms) << offset.count();
   }
 }
 

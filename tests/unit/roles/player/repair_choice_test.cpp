@@ -47,6 +47,7 @@ TEST(RepairChoiceTest, AsksAFogNodeIfThatIsCheapestOrNoEdgeCouldAnswer) {
       {{.state = lost_in_outage}, outage, {.is_urgent = true}},
       {{.state = lost_in_outage, .is_needed = false}, none},
       {{.state = lost, .has_spare_upload = true, .is_new = true}, none},
+      {{.state = lost, .is_new = true}, none, {.has_edge_failed = true, .can_edge_answer = true}},
       {{.state = lost, .is_new = true}, outage, {.has_edge_failed = true}}};
   for (const Row& row : rows) {
     EXPECT_EQ(choose_retransmission(row.node, row.chunk), row.expected)
