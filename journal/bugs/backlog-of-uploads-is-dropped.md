@@ -12,4 +12,8 @@ were missing too.
 A backlog that was longer than the manifest's window still lost uploads, because the reader saw only the newest version. The store now serves the
 unread versions in turn. With a slow etcd, `test_cmaf_faults.py` also lost the uploads from before the first election. The first term now sends the last 6 s.
 
+Earlier uploads were still lost, because late input had to follow a published chunk. The first term now stores them as late input with the anchor 0, which `fetch` puts before
+the track's first chunk. Until a chunk is published, an origin keeps 90 s of input. Refusing uploads until the election was rejected: most packagers do not repeat one, and a standby would
+have to know the state of the cluster. `fetch` of 0.4.0 omits that input.
+
 **Tests.** `UploadStoreTest.ReaderGetsEachPlaylistOfABacklog`, `CmafFirstTermTest` and `SourceEvidenceTest.BacklogOfUploadsIsPassedOn`.

@@ -80,7 +80,8 @@ origin::LogCopy copy_first_available_log(origin::LogReaderConfig& config,
   throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
 }
 
-origin::LateInput copy_late_input(origin::LogReaderConfig config) {
+// Sets `format` to that of the oldest late chunk.
+origin::LateInput copy_late_input(origin::LogReaderConfig config, TrackFormat& format) {
   config.track_id = origin::get_late_track_id(config.track_id);
   // Late chunks are not committed, so a crash can lose some.
   const bool accepts_failure = std::exchange(config.accepts_incomplete_log, true);
@@ -100,6 +101,7 @@ origin::LateInput copy_late_input(origin::LogReaderConfig config) {
         sealed_chunk, config.keys->derive_content_key(header.track_id, header.key_id), buffer);
     if (!content)
       throw std::runtime_error{fmt::format("cannot open late chunk {}", sequence.value)};
+    if (sequence == copy.sealed_chunks.begin()->first) format = header.format;
     input.add_chunk(*content);
   }
   return input;
@@ -147,9 +149,10 @@ int run_fetch(const FetchOptions& options) {
 
   const origin::LogCopy copy = copy_first_available_log(config, origins, options.track_id);
   origin::LateInput late_input;
+  TrackFormat start_format{};
   // A manifest accounts for each byte of the output, and late input can repeat abandoned chunks.
   if (copy.has_late_input && options.manifest_path.empty() && !options.includes_abandoned_chunks) {
-    late_input = copy_late_input(config);
+    late_input = copy_late_input(config, start_format);
   } else if (copy.has_late_input && !options.output_path.empty()) {
     fmt::print(stderr, "input that was too late to send is omitted; --output alone includes it\n");
   }
@@ -157,6 +160,21 @@ int run_fetch(const FetchOptions& options) {
   std::string manifest;
   Bytes buffer;
   std::optional<ObjectWriter> object_writer;
+  const auto add_payload = [&](TrackFormat format, SequenceNumber sequence, ByteView payload,
+                               bool is_discontinuity) {
+    if (format != TrackFormat::cmaf) {
+      stream += to_string_view(payload);
+    } else if (options.output_path == "-") {
+      throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
+    } else if (!options.output_path.empty()) {
+      if (!object_writer) object_writer.emplace(options.output_path);
+      object_writer->add_payload(sequence, payload, is_discontinuity);
+    }
+  };
+  const Bytes start_bytes = late_input.copy_start(
+      copy.sealed_chunks.empty() ? std::nullopt
+                                 : parse_chunk_header(copy.sealed_chunks.begin()->second));
+  if (!start_bytes.empty()) add_payload(start_format, {}, start_bytes, /*is_discontinuity=*/true);
   std::size_t total_size = 0;
   for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
     const ChunkHeader header = parse_chunk_header(sealed_chunk).value_or(ChunkHeader{});
@@ -168,17 +186,8 @@ int run_fetch(const FetchOptions& options) {
     const Bytes late_bytes = late_input.copy_gap(sequence, next == copy.sealed_chunks.end()
                                                                ? std::nullopt
                                                                : parse_chunk_header(next->second));
-    if (header.format != TrackFormat::cmaf) {
-      stream += to_string_view(*payload);
-      stream += to_string_view(late_bytes);
-    } else if (options.output_path == "-") {
-      throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
-    } else if (!options.output_path.empty()) {
-      if (!object_writer) object_writer.emplace(options.output_path);
-      object_writer->add_payload(sequence, *payload, header.is_discontinuity);
-      object_writer->add_payload(sequence, late_bytes,
-                                 /*is_discontinuity=*/false);
-    }
+    add_payload(header.format, sequence, *payload, header.is_discontinuity);
+    add_payload(header.format, sequence, late_bytes, /*is_discontinuity=*/false);
     manifest += format_manifest_line(header, *payload);
   }
   if (object_writer) {

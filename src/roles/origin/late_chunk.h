@@ -3,7 +3,8 @@
 //
 // The preamble of a late chunk has two integers of 8 bytes, big-endian: its anchor, which is the
 // sequence number of the published chunk that it follows in the input, and the offset of its
-// payload in the late input with that anchor.
+// payload in the late input with that anchor. Input from before the track's first chunk has the
+// anchor 0.
 #pragma once
 
 #include <map>
@@ -61,6 +62,10 @@ class LateInput {
     parts[content.offset].assign(content.payload.begin(), content.payload.end());
   }
 
+  // The input before `first`, which is the oldest published chunk, if there is one.
+  [[nodiscard]] Bytes copy_start(const std::optional<ChunkHeader>& first) const {
+    return first && first->predecessor.is_set() ? Bytes{} : copy_gap({}, std::nullopt);
+  }
   // The input between the published chunk `anchor` and `successor`, if there is one.
   [[nodiscard]] Bytes copy_gap(SequenceNumber anchor,
                                const std::optional<ChunkHeader>& successor) const {

@@ -118,6 +118,7 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
                                  .origin_time = now - clock_zero_time,
                                  .key_id = key_id,
                                  .track_id = track_id_,
+                                 .format = format_,
                                  .media_time = draft.media_time},
                       .wall_time = config_.get_wall_time(now)};
     next_offsets_.erase(next_offsets_.begin(), next_offsets_.lower_bound(draft.anchor));

@@ -50,10 +50,9 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
   published_objects_ = {config_, chain, chain_duration};
   restore_lost_reset(published_objects_);
   replay_count_ = omitted_count_ = 0;
-  if (chain.empty()) {  // Late input must follow a published chunk, so only the rest is replayed.
-    is_replay_late_ = false;
-    replay_count_ = static_cast<std::size_t>(std::ranges::count_if(
-        runs_, [&](const Run& run) { return now - run.arrival_time <= max_replay_duration; }));
+  if (chain.empty()) {
+    min_live_time_ = now - max_replay_duration;
+    replay_count_ = runs_.size();
     return false;
   }
   const auto is_published = [this](const Run& run) {
@@ -71,7 +70,8 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
       };
   RunIterator start = find_start(runs.end());
   const RunIterator next = std::find_if(start, runs_.cend(), is_unpublished);
-  is_replay_late_ = next != runs_.end() && now - next->arrival_time > max_replay_duration;
+  const bool is_late = next != runs_.end() && now - next->arrival_time > max_replay_duration;
+  min_live_time_ = is_late ? infinite_future : infinite_past;
   if (start != runs.begin()) {
     // The previous leader may have been behind in one representation. Before a gap that it has
     // marked, it omitted records deliberately.
@@ -89,7 +89,7 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
              is_unpublished(run);
     });
     omitted_count_ = static_cast<std::size_t>(start - find_start(first_omitted));
-    return !is_replay_late_;
+    return !is_late;
   }
   // No common bytes show that the chain is of the packager's present run, so names may recur.
   published_objects_ = {};
@@ -111,7 +111,7 @@ void ObjectHistory::replay_input(TimePoint now) {
   }
   for (const Run& run : std::ranges::subrange{start, runs_.cend()}) {
     InputData input = run.data.get_view();
-    input.is_late |= is_replay_late_;
+    input.is_late |= run.arrival_time < min_live_time_;
     release_unpublished_part(std::max(run.arrival_time, min_arrival_time), input);
   }
 }

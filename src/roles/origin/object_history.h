@@ -52,14 +52,14 @@ class ObjectHistory {
   InputListener& listener_;
   std::deque<Run> runs_;
   std::size_t segment_count_ = 0;  // Since this origin joined the source.
-  TimePoint publication_time_ = infinite_future;
+  TimePoint publication_time_ = infinite_past;
   TimePoint overlap_poll_time_ = infinite_past;
   bool has_overlap_ = false;      // As of overlap_poll_time_.
   std::size_t replay_count_ = 0;  // Of the last elements of runs_.
   // Of the elements before those, which start with one that the previous leader has not received.
   std::size_t omitted_count_ = 0;
-  bool is_replay_late_ = false;
-  PublishedObjects published_objects_;  // By earlier leaders.
+  TimePoint min_live_time_ = infinite_past;  // The replay only stores earlier input.
+  PublishedObjects published_objects_;       // By earlier leaders.
   TimePoint term_start_time_ = infinite_past;
 };
 

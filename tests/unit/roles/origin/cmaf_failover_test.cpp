@@ -145,7 +145,8 @@ class CmafFailoverTest : public testing::Test {
       if (const auto switch_point = chunk->header.switch_point) {
         ASSERT_TRUE(switch_points.insert(*switch_point).second) << *switch_point;
       }
-      Bytes payload = chunk->payload;
+      Bytes payload = std::exchange(late_input[{}], {});  // It precedes the first chunk.
+      append_bytes(payload, chunk->payload);
       append_bytes(payload, late_input[chunk->header.sequence]);
       for (ByteView bytes = payload; !bytes.empty();) {
         const ObjectRecord record = read_object_record(bytes).value();
@@ -390,6 +391,17 @@ TEST_F(CmafFirstTermTest, InputFromBeforeTheFirstElectionIsPublished) {
   for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(true);
   cluster.run_for(9s);
   expect_exact_objects();
+}
+
+TEST_F(CmafFirstTermTest, InputFromLongBeforeTheFirstElectionIsStored) {
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(false);
+  pull_source();
+  cluster.run_for(2s);
+  is_source_stalled = false;
+  cluster.run_for(45s);
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(true);
+  cluster.run_for(12s);
+  expect_exact_objects(read_late_input(1));
 }
 
 }  // namespace
