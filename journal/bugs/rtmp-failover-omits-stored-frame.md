@@ -1,12 +1,25 @@
-# With RTMP, a failover can truncate or omit a frame in `fetch --output`.
+# With RTMP, a failover could truncate or omit a frame in `fetch --output`.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
-**Found by** a model tester, with `rtmp_failover_omits_stored_frame.py`: 5 of 10 rolling restarts. `fetch` exits with 0.
+**Found by** a model tester: 5 of 10 rolling restarts. `fetch` exited with 0.
 
-**Cause.** The origins' bytes differ, so `ChainTail::locate_end` finds the position by media time. It passes over the whole frame in which the last chunk ends.
+**Cause.** The origins' bytes differ, so `ChainTail::locate_end` found the position by media time. It passed over the whole frame in which the last chunk ends.
 
-**Options, none of which was built.** Storing that frame again as late input would give `fetch` its first part twice. Ending chunks only on frames fails for a frame that exceeds a chunk.
-A fix needs the position within the frame: either a search that ignores timestamps and adaptation fields, or a late record that replaces the truncated frame.
+**Fix.** Only the first packet of a frame has timestamps. The new leader searches for the chain's newest two adjacent packets that it has too, and counts the remaining ones by their PIDs. For that, all origins
+must divide a frame into equal packets. FFmpeg's muxer wrote a PCR into every second or third frame, with a phase that depends on the start of the connection, so it now writes one into each.
 
-**Test.** `InputFailoverTest.OpenBugFailoverBetweenDifferentBytesStoresTheRestOfAFrame`.
+| Option | Verdict |
+|---|---|
+| Store the whole frame again as late input | `fetch` would have its first part twice |
+| End chunks only on frames | It fails for a frame that exceeds a chunk |
+| A late record that replaces the truncated frame | It changes the stored format |
+| **Match the packets without timestamps** | Chosen |
+
+On real processes, with five rolling restarts of three origins, the copy had five damaged frames before, and none of 1,252 after (one run each).
+
+**Cost.** At most 8 bytes for each frame. Viewers still continue at a keyframe, because the timestamps may differ. The continuity counters in the copy jump there. The position is still by media time if the
+leader ran 0.4.0 and divided the frame differently, or if no frame among its last 32 packets has over two of them.
+
+**Tests.** `InputFailoverTest.FailoverBetweenDifferentBytesStoresTheRestOfAFrame` and `FailoverAfterThePacketWithAFramesTimestampsStoresTheRest`. The first cut its frame after 6.5 packets, which
+no input does and no chunk can store, so it now cuts after 6.

@@ -13,6 +13,8 @@ constexpr Duration media_time_tolerance = 100ms;
 constexpr Duration max_nearby_distance = 1s;  // Longer than any chunk.
 constexpr std::size_t clock_sample_count = 16;
 constexpr Duration max_clock_sample_error = 500ms;
+// Of the chain's last packets, those that may have timestamps, or follow one that has.
+constexpr std::size_t max_unequal_packet_count = 32;
 
 // At most the first two offsets of `pattern`. memmem takes linear time on null packets.
 std::vector<std::size_t> find_matches(ByteView bytes, ByteView pattern) {
@@ -24,6 +26,28 @@ std::vector<std::size_t> find_matches(ByteView bytes, ByteView pattern) {
     start = offsets.emplace_back(static_cast<const std::uint8_t*>(match) - bytes.data()) + 1;
   }
   return offsets;
+}
+
+// Each muxer has its own phase for these, such as the service description table.
+bool is_service_packet(ByteView packet) {
+  const unsigned pid = ((packet[1] & 0x1fU) << 8U) | packet[2];
+  return pid >= 0x10 && pid < 0x20;
+}
+
+// Returns the size of the prefix of `input` whose packets have the PIDs and flags of `packets`.
+std::optional<std::size_t> match_packet_headers(ByteView input, ByteView packets) {
+  std::size_t offset = 0;
+  for (; !packets.empty(); packets = packets.subspan(packable_packet_size)) {
+    if (is_service_packet(packets)) continue;
+    while (offset + packable_packet_size <= input.size() &&
+           is_service_packet(input.subspan(offset)))
+      offset += packable_packet_size;
+    if (offset + packable_packet_size > input.size() ||
+        !std::ranges::equal(input.subspan(offset + 1, 2), packets.subspan(1, 2)))
+      return std::nullopt;
+    offset += packable_packet_size;
+  }
+  return offset;
 }
 
 }  // namespace
@@ -111,7 +135,38 @@ std::optional<InputPosition> ChainTail::search_runs(const RunRange& runs) {
     offset += run->data.bytes.size();
     if (covers_run(*run)) position = {offset, false};
   }
+  if (position) position->offset = match_last_packets(runs, input).value_or(position->offset);
   return position;
+}
+
+// Two muxers of one RTMP stream differ only in the packets with timestamps, and in some tables.
+std::optional<std::size_t> ChainTail::match_last_packets(const RunRange& runs,
+                                                         ByteView input) const {
+  if (config_.payload_alignment != packable_packet_size) return std::nullopt;
+  std::size_t start_offset = input.size();
+  std::size_t end_offset = 0;
+  std::size_t offset = 0;
+  for (const SharedRun& run : runs) {
+    const std::size_t run_offset = std::exchange(offset, offset + run->data.bytes.size());
+    const std::optional<Duration> distance = find_distance(*run, parts_.front());
+    if (!distance || std::chrono::abs(*distance) > max_nearby_distance) continue;
+    start_offset = std::min(start_offset, run_offset);
+    end_offset = offset;
+  }
+  if (start_offset >= end_offset) return std::nullopt;
+  const ByteView nearby_input = input.subspan(start_offset, end_offset - start_offset);
+  constexpr std::size_t pair_size = 2 * packable_packet_size;  // One packet may recur by chance.
+  for (std::size_t count = 0; count <= max_unequal_packet_count; ++count) {
+    const std::size_t rest_size = count * packable_packet_size;
+    if (rest_size + pair_size > pattern_.size()) break;
+    const ByteView packets = ByteView{pattern_}.last(rest_size + pair_size);
+    const std::vector<std::size_t> matches = find_matches(nearby_input, packets.first(pair_size));
+    if (matches.size() != 1 || matches.front() % packable_packet_size != 0) continue;
+    const std::size_t pair_end = matches.front() + pair_size;
+    const auto size = match_packet_headers(nearby_input.subspan(pair_end), packets.last(rest_size));
+    return size ? std::optional{start_offset + pair_end + *size} : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 // A restarted encoder repeats its timestamps, but much later than any skew explains.

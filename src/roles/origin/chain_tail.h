@@ -1,7 +1,8 @@
 // The last stored chunks of a track, and the position of their end in this origin's own input.
 //
-// The origins' inputs share no offsets. The bytes give an exact position, and the media time an
-// approximate one if the bytes differ. See journal/origin-media-time.md.
+// The origins' inputs share no offsets. The bytes give an exact position. If they differ, the
+// packets without timestamps give it, or else the media time gives an approximate one. See
+// journal/origin-media-time.md.
 #pragma once
 
 #include <deque>
@@ -59,10 +60,12 @@ class ChainTail {
   // The runs from the first to the last one whose media time is near that of pattern_.
   [[nodiscard]] RunRange find_nearby_runs(const RunRange& runs) const;
   [[nodiscard]] std::optional<InputPosition> search_runs(const RunRange& runs);
-  // In these two, `input` has the normalized bytes of `runs`.
+  // In these three, `input` has the normalized bytes of `runs`.
   [[nodiscard]] Duration measure_clock_offset(const RunRange& runs, ByteView input) const;
   [[nodiscard]] std::optional<std::size_t> match_damaged_pattern(const RunRange& runs,
                                                                  ByteView input) const;
+  [[nodiscard]] std::optional<std::size_t> match_last_packets(const RunRange& runs,
+                                                              ByteView input) const;
   // How much later the frame of `run` is than the last one of `part`.
   [[nodiscard]] std::optional<Duration> find_distance(const TimedInput& run,
                                                       const Part& part) const;

@@ -67,6 +67,8 @@ std::unique_ptr<Muxer> create_ts_muxer(const std::vector<const AVCodecParameters
       FfmpegOptions::List{{"pes_payload_size", "0"},
                           {"max_delay", "0"},
                           {"omit_video_pes_length", "0"},
+                          // A PCR in each frame, so that all origins divide it into equal packets.
+                          {"pcr_period", "1"},
                           {"tables_version", std::to_string(table_version % 32)}},
       video_pid + (streams.front()->codec_type == AVMEDIA_TYPE_VIDEO ? 0 : 1));
 }

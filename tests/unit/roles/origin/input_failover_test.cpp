@@ -1,6 +1,5 @@
 // No input that an origin has received is lost or repeated.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/origin/late_chunk.h"
 #include "test_cluster.h"
@@ -115,17 +114,28 @@ TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChu
   EXPECT_FALSE(cluster.read_log(1).has_late_input);
 }
 
-TEST_F(InputFailoverTest, OpenBugFailoverBetweenDifferentBytesStoresTheRestOfAFrame) {
+TEST_F(InputFailoverTest, FailoverBetweenDifferentBytesStoresTheRestOfAFrame) {
   // The leader's last chunk ends inside a frame, whose other bytes differ between the origins.
   cluster.get_host(0).modify_input = [this](InputData& input) {
     if (cluster.now < TimePoint{7300ms}) return;
-    input.bytes = input.bytes.first(input.bytes.size() / 2);
+    input.bytes = input.bytes.first(6 * packable_packet_size);
     cluster.get_host(0).receives_input = false;
   };
   cluster.get_host(0).modify_frame = [](Bytes& frame) { ++frame.front(); };
   cluster.run_for(6s);
   ASSERT_EQ(count_discontinuities(), 1);
-  EXPECT_NONFATAL_FAILURE(expect_stored_input(1), "input_offset");
+  expect_stored_input(1);
+}
+
+TEST_F(InputFailoverTest, FailoverAfterThePacketWithAFramesTimestampsStoresTheRest) {
+  cluster.get_host(0).modify_input = [this](InputData& input) {
+    if (cluster.now < TimePoint{7300ms}) return;
+    input.bytes = input.bytes.first(packable_packet_size);
+    cluster.get_host(0).receives_input = false;
+  };
+  cluster.get_host(0).modify_frame = [](Bytes& frame) { ++frame.at(9); };
+  cluster.run_for(6s);
+  expect_stored_input(1);
 }
 
 TEST_F(InputFailoverTest, FailoverDuringAStallStoresEachByteOnce) {
