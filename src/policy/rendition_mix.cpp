@@ -67,7 +67,8 @@ ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate) {
            lowest_rate * (count - expected_count);
   };
   // In a deficit, as during a cut, each edge decides by its own headroom what to revoke.
-  const ByteRate free_rate = audience.capacity - audience.playing_rate;
+  const ByteRate free_rate =
+      audience.capacity - audience.playing_rate - audience.get_restoration_rate();
   if (free_rate < ByteRate{}) return {};
   return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds),
                     free_rate - get_join_demand(revocation_horizon_seconds));

@@ -26,6 +26,10 @@ struct Audience {
   [[nodiscard]] ByteRate get_mean_entitlement() const {
     return admitted_rate / std::max(1.0, player_count);
   }
+  // What the return of the lowered players to their entitlements adds to playing_rate.
+  [[nodiscard]] ByteRate get_restoration_rate() const {
+    return clamp_to_positive(get_mean_entitlement() * lowered_count - lowered_rate);
+  }
 };
 
 // The rate that players can receive while edges keep their reserves. `edge_rate` excludes feeds.
@@ -50,8 +54,9 @@ struct Audience {
 [[nodiscard]] std::size_t choose_join_rendition(LadderRates ladder, ByteRate budget,
                                                 ByteRate credit);
 
-// By how much players may be raised above their entitlements, with room for the next joins. If it
-// is negative, that much is to be revoked. Joins beyond the forecast take `lowest_rate`.
+// By how much players may be raised above their entitlements, with room for the restorations and
+// the next joins. If it is negative, that much is to be revoked. Joins beyond the forecast take
+// `lowest_rate`.
 [[nodiscard]] ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate);
 
 // The rate that each lowered player gets if they share what is free.

@@ -168,6 +168,8 @@ struct PlayerUpdate {
   std::uint64_t lost_node_id = 0;  // With lost_stripe_count: the node of the latest such stripe.
   std::optional<PlaybackReport> report;
   bool has_log_position = false;  // Before an admission: the player logs the chunks that pass.
+  // The part of fog_stripe_count that a switch to a higher rendition would end.
+  std::uint32_t secondary_stripe_count = 0;
 };
 
 // Why an edge does not queue a join.
@@ -342,6 +344,8 @@ struct AudienceReport {
   Bitrate idle_rate;                // That other edges' lowered players may take as direct stripes.
   // The part of lowered_count that the edge has the capacity for, and is about to restore.
   std::uint32_t covered_count = 0;
+  // Starved players, and lowered ones while the edge has long had no room for any restoration.
+  std::uint32_t blocked_count = 0;
 };
 
 // An edge that would admit a new player at once.

@@ -36,7 +36,7 @@ BOOST_DESCRIBE_STRUCT(
      max_rate, playback_sequence, refused_count, corrupt_count, is_downlink_slow, switch_reason,
      downlink_rate, session_age, running_duration, may_restart, queue_lease, totals, exclusion,
      index_requests, match, queue_ticket, is_first_join, repair, lost_stripe_count,
-     step_down_sequence, lost_node_id, report, has_log_position))
+     step_down_sequence, lost_node_id, report, has_log_position, secondary_stripe_count))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -54,7 +54,7 @@ BOOST_DESCRIBE_STRUCT(FeedExtension, (), (track_id, secondary_count, start_seque
 BOOST_DESCRIBE_STRUCT(TrackStatus, (), (track_id, latest_sequence, stripe_rate, chunk_interval))
 BOOST_DESCRIBE_STRUCT(AudienceReport, (),
                       (edge_rate, fog_rate, admitted_rate, playing_rate, lowered_rate,
-                       lowered_count, waiting_count, idle_rate, covered_count))
+                       lowered_count, waiting_count, idle_rate, covered_count, blocked_count))
 BOOST_DESCRIBE_STRUCT(StripeRequest, (), (sequence, mask))
 BOOST_DESCRIBE_STRUCT(RepairRequest, (),
                       (requests, lease, is_catch_up, track_id, omitted_count, downlink_delay))

@@ -164,8 +164,7 @@ double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_valu
 }
 
 RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
-  RemoteAudience audience{.player_count = estimate_sum(now, &HeadroomReport::player_count),
-                          .has_starved_players = has_starved_players(now)};
+  RemoteAudience audience{.player_count = estimate_sum(now, &HeadroomReport::player_count)};
   for (const auto rate :
        {&AudienceReport::edge_rate, &AudienceReport::fog_rate, &AudienceReport::admitted_rate,
         &AudienceReport::playing_rate, &AudienceReport::lowered_rate, &AudienceReport::idle_rate}) {
@@ -180,6 +179,12 @@ RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
           return report.audience.value_or(AudienceReport{}).*count;
         }));
   }
+  // An edge of release 0.4.0 reports only whether it has starved players.
+  audience.report.blocked_count =
+      static_cast<std::uint32_t>(std::ceil(estimate_sum(now, [](const HeadroomReport& report) {
+        return std::max<std::uint32_t>(report.audience.value_or(AudienceReport{}).blocked_count,
+                                       report.has_starved_players ? 1 : 0);
+      })));
   return audience;
 }
 

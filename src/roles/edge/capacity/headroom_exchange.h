@@ -15,7 +15,6 @@ namespace fogrelay::edge {
 struct RemoteAudience {
   AudienceReport report;
   double player_count = 0;
-  bool has_starved_players = false;
 };
 
 // After a failover, the surviving edges have promised more than their share. An edge that returns

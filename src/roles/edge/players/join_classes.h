@@ -35,9 +35,14 @@ class JoinClasses {
 
  private:
   struct SearchResults {
-    double missing_count = 0;       // A moving average of the stripes that no fog node supplied.
-    bool has_found_extras = false;  // In the last search.
-    std::optional<TimePoint> expiry_time;  // Until then, the last search is recent.
+    // The mean number of stripes that no fog node supplied. Each search has a weight that decays
+    // with its age, so the mean covers the same duration at any join rate.
+    double missing_count = 0;
+    double weight = 0;
+    bool has_found_extras = false;  // These two are of the last search.
+    std::optional<TimePoint> search_time;
+
+    [[nodiscard]] bool is_recent(TimePoint now) const;
   };
 
   const Ledger& ledger_;

@@ -87,8 +87,11 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
     if (session.is_settling(now) && !session.has_shortfall()) {
       const ByteRate present_rate = ledger.get_stripe_rate(usage.track_id) * usage.weight *
                                     (direct_count + usage.stripe_counts.unfilled);
-      const ByteRate settled_rate =
+      ByteRate settled_rate =
           (session.track->get_stream_rate() - session.previous_fog_rate) * class_share;
+      // The result of the player's own search replaces the estimate from its class.
+      if (session.is_streaming() && !session.is_searching)
+        settled_rate = std::min(settled_rate, present_rate);
       survey.headroom += present_rate - settled_rate;
       if (session.is_switching(now))
         survey.switching_rate += clamp_to_positive(present_rate - clamp_to_positive(settled_rate));

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration growth_window = 3s;
 constexpr Duration max_restore_wait = 6s;
 constexpr Duration max_covered_wait = 3s;      // After it, the ledger has overestimated the supply.
-constexpr Duration raise_pause = 4s;           // After the edge's last revocation.
+constexpr Duration raise_pause = 4s;           // After get_routine_count revocations.
 constexpr Duration shortage_duration = 3s;     // Longer than a player's renewal interval.
 constexpr Duration supply_update_delay = 10s;  // Until then, the supply may include failed nodes.
 constexpr Duration cut_onset_duration = 3s;
@@ -23,6 +23,8 @@ constexpr double max_in_place_utilization = 0.9;
 constexpr double in_place_edge_share = 0.3;
 constexpr double min_intact_supply_share = 0.85;
 constexpr double peak_supply_decay = 0.999;  // In each call of plan_switches.
+// A large audience always has some players that are lowered or starved for causes of their own.
+constexpr double routine_player_share = 0.02;
 constexpr double min_idle_fog_share = 0.03;
 constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
@@ -134,7 +136,9 @@ std::optional<AudienceReport> RenditionPlanner::get_report() const {
                         .idle_rate = survey_.lowered_count > 0
                                          ? Bitrate{}
                                          : ledger.get_budget(Demand::restore).rate.to_bitrate(),
-                        .covered_count = is_restoration_covered_ ? survey_.lowered_count : 0};
+                        .covered_count = is_restoration_covered_ ? survey_.lowered_count : 0,
+                        .blocked_count = static_cast<std::uint32_t>(ledger.get_starved_count()) +
+                                         (is_restoration_blocked_ ? survey_.lowered_count : 0)};
 }
 
 ByteRate RenditionPlanner::estimate_capacity(double cut_ratio) const {
@@ -168,9 +172,30 @@ double RenditionPlanner::get_own_share(const Audience& audience) const {
   return context_.ledger.get_lease_count() / std::max(1.0, audience.player_count);
 }
 
-bool RenditionPlanner::has_shortfall() const {
-  return context_.ledger.get_starved_count() > 0 || remote_.has_starved_players ||
-         has_lowered_players();
+double RenditionPlanner::get_routine_count() const {
+  return context_.ledger.get_lease_count() * routine_player_share;
+}
+
+ByteRate RenditionPlanner::get_routine_rate(const Audience& audience) const {
+  const double count = 1.0 * survey_.lowered_count + context_.ledger.get_starved_count();
+  return audience.get_mean_entitlement() * std::min(count, std::ceil(get_routine_count()));
+}
+
+ByteRate RenditionPlanner::get_restore_capacity(const Audience& audience) const {
+  const Ledger& ledger = context_.ledger;
+  return audience.capacity + ledger.get_reserve() * (max_cut_share * audience.player_count /
+                                                     std::max(1, ledger.get_lease_count()));
+}
+
+bool RenditionPlanner::has_shortfall(const Audience& audience) const {
+  if (audience.lowered_count > audience.player_count * routine_player_share &&
+      audience.playing_rate + audience.get_restoration_rate() > get_restore_capacity(audience)) {
+    return true;
+  }
+  // Blocked players prove that nothing is free, whatever the estimates say.
+  const double own_count = get_report().value_or(AudienceReport{}).blocked_count;
+  return own_count > get_routine_count() ||
+         own_count + remote_.report.blocked_count > audience.player_count * routine_player_share;
 }
 
 bool RenditionPlanner::has_idle_fog() const {
@@ -205,17 +230,25 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   update_cut_rate(now);
   const bool is_full = survey_.headroom < context_.tracks.get_largest_track().get_stream_rate();
   waiting_count_ = is_full ? static_cast<std::uint32_t>(waiting_count) : 0;
-  if (has_lowered_players()) shortage_end_time_ = now + shortage_duration;
+  audience = estimate_audience();
+  if (survey_.lowered_count > get_routine_count() || has_shortfall(audience))
+    shortage_end_time_ = now + shortage_duration;
   // The players step down by themselves, and each further offer costs CPU time.
-  if (context_.surge.has_surge(now)) return;
+  if (context_.surge.has_surge(now)) {
+    progress_time_ = now;
+    return;
+  }
   restore_players(now);
-  if (!has_own_lowered_players()) restored_time_ = now;
+  if (survey_.lowered_count == 0) restored_time_ = progress_time_ = now;
+  is_restoration_blocked_ = now - progress_time_ > max_covered_wait;
   is_restoration_covered_ =
       now - restored_time_ < max_covered_wait &&
       context_.ledger.get_claimed_rate() <= context_.ledger.get_admission_capacity();
   audience = estimate_audience();
   revoke_raises(now, audience);
-  if (!has_shortfall() && waiting_count_ == 0) raise_players(now, audience);
+  if (!has_shortfall(audience) && survey_.lowered_count <= get_routine_count() &&
+      waiting_count_ == 0)
+    raise_players(now, audience);
 }
 
 bool RenditionPlanner::can_overcommit() const {
@@ -231,7 +264,7 @@ void RenditionPlanner::update_step_down() {
       ledger.get_capacity() >=
           context_.tracks.get_largest_track().get_stream_rate() * min_hold_stream_count &&
       ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
-  peak_supply_ = std::max(ledger.get_player_supply(), peak_supply_ * peak_supply_decay);
+  peak_supply_ = std::max(ledger.get_rates().supply, peak_supply_ * peak_supply_decay);
   ledger.set_lent_reserve(can_overcommit() ? std::min(ledger.get_whole_reserve() * max_lent_share,
                                                       survey_.revocable_rate / 2)
                                            : ByteRate{});
@@ -262,7 +295,7 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
 bool RenditionPlanner::has_fog_room(ByteRate increase) const {
   const Ledger& ledger = context_.ledger;
   // After a failure, the idle slots are on too few nodes to take the players as they are.
-  if (ledger.get_player_supply() < peak_supply_ * min_intact_supply_share) return false;
+  if (ledger.get_rates().supply < peak_supply_ * min_intact_supply_share) return false;
   return ledger.get_rates().playing - ledger.get_rates().direct + survey_.playing_change +
              increase <=
          ledger.get_player_supply() * max_in_place_utilization;
@@ -280,10 +313,9 @@ void RenditionPlanner::restore_players(TimePoint now) {
   const Ledger& ledger = context_.ledger;
   Audience audience = estimate_audience();
   ByteRate spare_rate = audience.capacity - audience.playing_rate;
-  audience.capacity += ledger.get_reserve() * (max_cut_share * audience.player_count /
-                                               std::max(1, ledger.get_lease_count()));
+  audience.capacity = get_restore_capacity(audience);
   const ByteRate level = get_restore_level(audience);
-  const bool is_behind = ledger.get_starved_count() > 0 ||
+  const bool is_behind = ledger.get_starved_count() > get_routine_count() ||
                          context_.get_excess_backlog() > context_.settings.playout_deadline / 8;
   for (const SwitchCandidate& candidate : survey_.lowered) {
     const bool has_waited = now - candidate.switch_time > max_restore_wait;
@@ -311,6 +343,7 @@ void RenditionPlanner::restore_players(TimePoint now) {
     }
     if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
     start_switch(now, candidate, *target);
+    progress_time_ = now;
     spare_rate -= increase;
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;
@@ -334,10 +367,11 @@ ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& 
   const double tolerated_share =
       now - surplus_time_ <= cut_onset_duration ? max_cut_share : noise_share;
   const ByteRate tolerated_rate =
-      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * tolerated_share;
-  // A shortfall proves that nothing is free, whatever the estimates say.
+      ledger.get_reserve() *
+      (needed_rate > ledger.get_reserve() * noise_share ? 0 : tolerated_share);
+  needed_rate += get_routine_rate(audience);
   const double shortfall_count =
-      has_shortfall()
+      has_shortfall(audience)
           ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
           : 0;
   return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, tolerated_rate),
@@ -351,7 +385,7 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   if (demand <= ByteRate{}) return;
   const Ledger& ledger = context_.ledger;
   const ByteRate level =
-      has_shortfall()
+      has_shortfall(audience)
           ? ByteRate{}
           : audience.capacity / std::max(1.0, audience.player_count + audience.waiting_count);
   std::vector<SwitchCandidate> candidates = survey_.raised;
@@ -369,7 +403,9 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
     if (demand <= ByteRate{} || survey_.revoked_rate > max_rate) return;
     start_switch(now, candidate, *target);
     demand -= candidate.track->get_stream_rate() - target->get_stream_rate();
-    raise_start_time_ = now + raise_pause;
+    raise_start_time_ = std::min(
+        now + raise_pause, std::max(now, raise_start_time_) +
+                               scale_duration(raise_pause, 1 / std::max(1.0, get_routine_count())));
     shortage_end_time_ = now + 2 * shortage_duration;
   }
 }
@@ -406,7 +442,7 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
     if (!is_far_below && budget <= ByteRate{}) return;
     // At least one join must still fit, unless revocations have been made for this raise.
     const ByteRate free_rate =
-        survey_.headroom +
+        survey_.headroom - get_routine_rate(audience) +
         (is_far_below ? cut_rate_
                       : ByteRate{} - candidate.track->stream->renditions.back()->get_stream_rate());
     const auto get_increase = [&](const EdgeTrack* target) {

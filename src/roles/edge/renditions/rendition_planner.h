@@ -34,12 +34,6 @@ class RenditionPlanner {
 
   // How much of the reserve joins may take, because revocations will return it.
   [[nodiscard]] ByteRate get_join_room() const;
-  // True while a player of this edge waits for capacity to return to its entitlement.
-  [[nodiscard]] bool has_own_lowered_players() const { return survey_.lowered_count > 0; }
-  // The same for a player of any edge.
-  [[nodiscard]] bool has_lowered_players() const {
-    return survey_.lowered_count + remote_.report.lowered_count > 0;
-  }
   // True while players should exchange their direct stripes for fog slots that switches have freed.
   [[nodiscard]] bool needs_direct_stripes(TimePoint now) const { return now < shortage_end_time_; }
   [[nodiscard]] std::optional<AudienceReport> get_report() const;
@@ -59,7 +53,15 @@ class RenditionPlanner {
   [[nodiscard]] double get_own_share(const Audience& audience) const;
   [[nodiscard]] ByteRate get_own_raise_budget(const Audience& audience,
                                               const EdgeTrack& track) const;
-  [[nodiscard]] bool has_shortfall() const;
+  // Up to this many of the edge's players may be lowered, starved or revoked for causes of their
+  // own.
+  [[nodiscard]] double get_routine_count() const;
+  // What the edge keeps free for its own lowered and starved players, up to get_routine_count.
+  [[nodiscard]] ByteRate get_routine_rate(const Audience& audience) const;
+  // The cluster's capacity, with the part of the reserve that restorations may take.
+  [[nodiscard]] ByteRate get_restore_capacity(const Audience& audience) const;
+  // True if admitted players need the capacity that raises have, here or at other edges.
+  [[nodiscard]] bool has_shortfall(const Audience& audience) const;
   // True if fog slots are idle, so that only the edge's own capacity is scarce.
   [[nodiscard]] bool has_idle_fog() const;
   // True if raises may reserve less than they could need, because players can step down.
@@ -94,12 +96,14 @@ class RenditionPlanner {
   ByteRate peak_supply_;                                    // Of the fog nodes. It decays.
   std::deque<std::pair<TimePoint, double>> player_counts_;  // Of the cluster.
   double join_rate_ = 0;
-  TimePoint surplus_time_;                     // When the reserve was last whole.
-  ByteRate cut_rate_;                          // The part of the reserve that is in use for a cut.
-  std::optional<TimePoint> raise_start_time_;  // No raise before it.
+  TimePoint surplus_time_;                      // When the reserve was last whole.
+  ByteRate cut_rate_;                           // The part of the reserve that is in use for a cut.
+  TimePoint raise_start_time_ = infinite_past;  // No raise before it.
   std::optional<TimePoint> shortage_end_time_;
   TimePoint restored_time_;              // When no player last waited for its restoration.
   bool is_restoration_covered_ = false;  // Joins at other edges cannot delay it.
+  TimePoint progress_time_;              // When a restoration last started, or none was due.
+  bool is_restoration_blocked_ = false;
 };
 
 }  // namespace fogrelay::edge

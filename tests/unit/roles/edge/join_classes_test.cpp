@@ -68,9 +68,21 @@ TEST_F(JoinClassesTest, RestrictsAClassOnlyWhileItsSearchesFail) {
   EXPECT_GT(get_extra_slots(JoinClass::symmetric), 0);
   EXPECT_EQ(get_extra_slots(JoinClass::port_restricted), 0);
   for (int index = 0; index < 5; ++index) {
-    classes.record_search(now, JoinClass::symmetric, data_stripe_count);
+    classes.record_search(now += 1s, JoinClass::symmetric, data_stripe_count);
   }
   EXPECT_EQ(get_extra_slots(JoinClass::symmetric), 0);
+}
+
+TEST_F(JoinClassesTest, AveragesSearchesOverTimeAtAHighJoinRate) {
+  const auto record_searches = [&](int search_count, std::uint32_t fog_stripe_count) {
+    for (int index = 0; index < search_count; ++index)
+      classes.record_search(now += 1ms, JoinClass::cone, fog_stripe_count);
+  };
+  record_searches(3000, data_stripe_count);
+  record_searches(10, 0);
+  EXPECT_FALSE(classes.is_expensive(JoinClass::cone));
+  record_searches(300, 0);
+  EXPECT_TRUE(classes.is_expensive(JoinClass::cone));
 }
 
 TEST_F(JoinClassesTest, RestrictsNoClassWhileDirectStripesTakeUnderAFifthOfTheEdge) {

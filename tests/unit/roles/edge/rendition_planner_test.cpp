@@ -1,0 +1,155 @@
+#include "roles/edge/renditions/rendition_planner.h"
+
+#include <gtest/gtest.h>
+
+#include "edge_fixture.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr TrackId high_id{0};    // 4,000 kbps.
+constexpr TrackId middle_id{1};  // 2,400 kbps, to which every player is entitled.
+constexpr TrackId low_id{2};     // 500 kbps.
+
+// One of ten equal edges. It has 200 players and can send 30 streams of the highest rendition. Its
+// fog nodes can send 220.
+class RenditionPlannerTest : public testing::Test {
+ protected:
+  static constexpr PeerIndex player_count = 200;
+  static constexpr double other_edge_count = 9;
+
+  RenditionPlannerTest() {
+    context.is_unavailable = false;
+    context.index = &index;
+    Catalog catalog{.streams = {{"main", {}}}};
+    for (const auto& [id, mbps] : {std::pair{high_id, 4.0}, {middle_id, 2.4}, {low_id, 0.5}}) {
+      const Bitrate rate = Bitrate::from_mbps(mbps);
+      catalog.streams[0].renditions.push_back({.id = id, .mean_rate = rate});
+      ChunkHeader header{.sequence = SequenceNumber::from_parts(1, 5), .declared_mean_rate = rate};
+      header.switch_point = 1;
+      EdgeTrack& track = context.tracks.add_track(id);
+      track.meter.add_chunk(header, 25'000);
+      track.switch_points.add_chunk(header, now);
+      ledger.set_stripe_rate(id, track.meter.get_planning_cost().rate);
+    }
+    context.tracks.update_streams(now, catalog);
+    ledger.set_capacity(context.tracks.get_largest_track().get_stream_rate() * 30);
+    ledger.set_conditions(now, {});
+    set_fog_supply(220);
+    for (PeerIndex peer = 0; peer < player_count; ++peer) {
+      open_viewer_channel(now += 10ms, context, network, peer);
+      EXPECT_TRUE(sessions.attach_session(now, peer, {.track_id = middle_id}));
+      sessions.apply_event(now, peer, event::AdoptLease{});
+      EdgeSession& session = sessions.get_session(peer);
+      session.is_home = true;
+      session.admitted_track_id = middle_id;
+      session.join_class = JoinClass::cone;
+      session.fog_stripe_count = data_stripe_count;
+      sessions.update_reservations(now, peer);
+    }
+  }
+
+  void set_fog_supply(std::uint32_t stream_count) {
+    ledger.update_usage(supply, {high_id, 1, {.supply = stream_count * data_stripe_count}});
+  }
+
+  // Moves the players from `first_peer` up to, and not including, `end_peer`.
+  void set_track(PeerIndex first_peer, PeerIndex end_peer, TrackId id) {
+    for (PeerIndex peer = first_peer; peer < end_peer; ++peer) {
+      sessions.get_session(peer).track = context.tracks.find_track(id);
+      sessions.update_reservations(now, peer);
+    }
+  }
+
+  // The other edges report the same rates as this one, and the given counts together.
+  void plan_switches(std::uint32_t remote_lowered_count = 0,
+                     std::uint32_t remote_blocked_count = 0) {
+    now += 250ms;
+    for (PeerIndex peer = 0; peer < player_count; ++peer)
+      sessions.get_session(peer).renewal_time = now;
+    RemoteAudience remote{.report = planner.get_report().value(),
+                          .player_count = player_count * other_edge_count};
+    for (const auto rate : {&AudienceReport::edge_rate, &AudienceReport::fog_rate,
+                            &AudienceReport::admitted_rate, &AudienceReport::playing_rate}) {
+      remote.report.*rate = Bitrate::from_bytes_per_second(
+          (remote.report.*rate).get_bytes_per_second() * other_edge_count);
+    }
+    remote.report.lowered_count = remote_lowered_count;
+    remote.report.blocked_count = remote_blocked_count;
+    planner.set_remote_audience(remote);
+    planner.plan_switches(now, 0);
+  }
+
+  [[nodiscard]] int count_switches(TrackId track_id, TrackId target_id) {
+    int switch_count = 0;
+    for (PeerIndex peer = 0; peer < player_count; ++peer) {
+      const EdgeSession& session = sessions.get_session(peer);
+      const bool has_target = session.next_track != nullptr && session.next_track->id == target_id;
+      switch_count += session.track->id == track_id && has_target ? 1 : 0;
+    }
+    return switch_count;
+  }
+
+  TimePoint now{100s};
+  RecordingNetwork network;
+  IdleListener listener;
+  StreamIndex index;
+  EdgeContext context{make_edge_config(), network, listener, now};
+  Ledger& ledger = context.ledger;
+  PlayerSessions sessions{context};
+  TrackSwitcher switcher{context, sessions};
+  JoinClasses join_classes{ledger};
+  RenditionPlanner planner{context, sessions, switcher, join_classes};
+  Reservation supply;
+};
+
+TEST_F(RenditionPlannerTest, AFewLoweredAndStarvedPlayersOfOtherEdgesStopNoRaise) {
+  set_track(0, 20, high_id);
+  plan_switches(/*remote_lowered_count=*/7, /*remote_blocked_count=*/3);
+  EXPECT_EQ(count_switches(high_id, middle_id), 0);
+  EXPECT_GT(count_switches(middle_id, high_id), 0);
+}
+
+TEST_F(RenditionPlannerTest, ManyBlockedPlayersOfOtherEdgesRevokeRaises) {
+  set_track(0, 20, high_id);
+  plan_switches(/*remote_lowered_count=*/100, /*remote_blocked_count=*/100);
+  EXPECT_GT(count_switches(high_id, middle_id), 0);
+  EXPECT_EQ(count_switches(middle_id, high_id), 0);
+}
+
+TEST_F(RenditionPlannerTest, LoweredPlayersRevokeNoRaiseIfTheSupplyCarriesBoth) {
+  set_track(0, 20, high_id);
+  set_track(20, player_count, low_id);
+  plan_switches(/*remote_lowered_count=*/1620);
+  EXPECT_GT(count_switches(low_id, middle_id), 0);
+  EXPECT_EQ(count_switches(high_id, middle_id), 0);
+}
+
+TEST_F(RenditionPlannerTest, LoweredPlayersRevokeRaisesIfTheSupplyCannotCarryBoth) {
+  set_fog_supply(80);
+  set_track(0, 20, high_id);
+  set_track(20, player_count, low_id);
+  plan_switches(/*remote_lowered_count=*/1620);
+  EXPECT_GT(count_switches(high_id, middle_id), 0);
+}
+
+TEST_F(RenditionPlannerTest, SupplyShareBeforeOtherEdgesReportPlayersDoesNotSlowLaterRaises) {
+  ledger.set_client_shares(1, 0.1);
+  plan_switches();
+  const int first_raise_count = count_switches(middle_id, high_id);
+  for (PeerIndex peer = 0; peer < player_count; ++peer) switcher.cancel_switch(peer);
+  ledger.set_client_shares(0.1, 0.1);
+  planner.plan_switches(now += 250ms, 0);
+  EXPECT_GT(count_switches(middle_id, high_id), first_raise_count * 3 / 4);
+}
+
+TEST_F(RenditionPlannerTest, CompletedSearchesOfAnExpensiveClassRevokeNoRaise) {
+  set_track(0, 40, high_id);
+  for (PeerIndex peer = 0; peer < 30; ++peer) sessions.get_session(peer).switch_time = now;
+  join_classes.record_search(now, JoinClass::cone, 0);
+  plan_switches();
+  EXPECT_EQ(count_switches(high_id, middle_id), 0);
+}
+
+}  // namespace
+}  // namespace fogrelay::edge
