@@ -1,6 +1,7 @@
 #include "policy/rendition_mix.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fogrelay::inline policy {
 namespace {
@@ -16,6 +17,8 @@ constexpr double min_direct_join_count = 20;
 // so that no join waits for a keyframe.
 constexpr double raise_horizon_seconds = 24;
 constexpr double revocation_horizon_seconds = 6;
+constexpr double min_refused_share = 0.05;
+constexpr int refused_share_exponent = 8;  // 6% at a utilization of 0.7, and 43% at 0.9.
 
 }  // namespace
 
@@ -72,6 +75,11 @@ ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate) {
   if (free_rate < ByteRate{}) return {};
   return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds),
                     free_rate - get_join_demand(revocation_horizon_seconds));
+}
+
+double get_refused_share(double fog_utilization) {
+  return std::max(min_refused_share,
+                  std::pow(std::clamp(fog_utilization, 0.0, 1.0), refused_share_exponent));
 }
 
 ByteRate get_restore_level(const Audience& audience) {

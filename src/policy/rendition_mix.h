@@ -59,6 +59,10 @@ struct Audience {
 // `lowest_rate`.
 [[nodiscard]] ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate);
 
+// The share of a higher rendition's stripes that a player's own fog nodes lack the slots for, if
+// the switch fills the fog nodes to `fog_utilization`. See journal/fast-restoration.md.
+[[nodiscard]] double get_refused_share(double fog_utilization);
+
 // The rate that each lowered player gets if they share what is free.
 [[nodiscard]] ByteRate get_restore_level(const Audience& audience);
 

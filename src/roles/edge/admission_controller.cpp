@@ -92,9 +92,13 @@ void AdmissionController::measure_population(TimePoint now) {
   const auto get_share = [](double own_count, double other_count) {
     return 1 / (1 + other_count / std::max(1.0, own_count));
   };
-  ledger.set_client_shares(get_share(ledger.get_lease_count(),
-                                     exchange_.estimate_sum(now, &HeadroomReport::player_count)),
-                           get_share(node_count, other_node_count));
+  // Nodes differ in size, but edges report the rate of their supply only if they have a ladder.
+  const RemoteAudience remote = exchange_.estimate_audience(now);
+  const double other_supply = remote.report.fog_rate.get_bytes_per_second();
+  ledger.set_client_shares(get_share(ledger.get_lease_count(), remote.player_count),
+                           other_supply > 0
+                               ? get_share(ledger.get_rates().supply.bytes_per_second, other_supply)
+                               : get_share(node_count, other_node_count));
 }
 
 // A silent player has left, or skips and cannot report it. Only a saturation suggests the latter.

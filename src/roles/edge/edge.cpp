@@ -357,6 +357,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     streams_.send_claims(now_, players_.get_limiter().collect_claims(now_));
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
+      feeds_.release_silent_supply(now_);
       players_.run_maintenance(now_);
     }
     if (now_ - sweep_time_ >= sweep_interval) run_sweep();

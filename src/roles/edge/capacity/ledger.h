@@ -125,7 +125,7 @@ class Ledger {
   void add_previous_commitments(ByteRate rate, Duration age);
   // `node_count` is for the whole system.
   void set_fog_population(double node_count, double size_variation, double load_variation);
-  // This edge's shares of the system's players and of its fog nodes. Both must be positive.
+  // This edge's shares of the system's players and of its fog supply. Both must be positive.
   void set_client_shares(double player_share, double node_share);
   void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
   // Players notice a failed fog node only by its missing chunks. In a break they still report its

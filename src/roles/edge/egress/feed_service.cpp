@@ -10,6 +10,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration max_sampled_input_delay = 5ms;
+constexpr Duration supply_timeout = 1500ms;  // A node sends four updates in this time.
 constexpr double max_drain_utilization = 0.8;
 // A status lists all tracks of a small catalog. See journal/many-matches.md.
 constexpr std::size_t max_complete_track_count = 16;
@@ -35,6 +36,7 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
     return;
   }
   feed.send_time = update.send_time;
+  feed.update_time = now;
   feed.slot_count = std::min(update.slot_count, max_slot_count);
   // The node learns of a rendition's stop or return only from the reply.
   const bool is_slot_track_known =
@@ -197,6 +199,17 @@ void FeedService::handle_close(PeerIndex peer) {
   for (Reservation& reservation : entry->second->reservations)
     context_.ledger.update_usage(reservation, {});
   feeds_.erase(entry);
+}
+
+void FeedService::release_silent_supply(TimePoint now) {
+  // After a stall of the edge itself, every node seems silent until its next update.
+  if (now < context_.stale_input_end_time + supply_timeout / 3) return;
+  for (auto& [peer, feed] : feeds_) {
+    if (feed->slot_count == 0 || now - feed->update_time <= supply_timeout) continue;
+    Usage supply = feed->supply.get_usage();
+    supply.stripe_counts.supply = feed->slot_count = 0;
+    context_.ledger.update_usage(feed->supply, supply);
+  }
 }
 
 void FeedService::close_feeds(const std::set<std::uint64_t>& node_ids) {

@@ -19,6 +19,9 @@ class FeedService {
   void handle_close(PeerIndex peer);
   void close_feeds(const std::set<std::uint64_t>& node_ids);
   void push_chunk(const ChunkHeader& header);
+  // Removes the slots of nodes that have stopped their updates from the ledger's supply. Their
+  // feeds continue until their channels close.
+  void release_silent_supply(TimePoint now);
 
   [[nodiscard]] std::size_t get_feed_count() const;
   // The nodes whose first feed comes from this edge.
@@ -42,6 +45,7 @@ class FeedService {
     std::uint32_t needed_count = 0;
     Reservation supply;
     std::optional<Duration> send_time;
+    TimePoint update_time;
     TokenBucket repair_bucket{10, 64};   // In chunks.
     std::ptrdiff_t rotation_offset = 0;  // Among the tracks that statuses list in turn.
   };

@@ -10,19 +10,14 @@ namespace {
 
 constexpr Duration growth_window = 3s;
 constexpr Duration max_restore_wait = 6s;
-constexpr Duration max_covered_wait = 3s;      // After it, the ledger has overestimated the supply.
-constexpr Duration raise_pause = 4s;           // After get_routine_count revocations.
-constexpr Duration shortage_duration = 3s;     // Longer than a player's renewal interval.
-constexpr Duration supply_update_delay = 10s;  // Until then, the supply may include failed nodes.
+constexpr Duration max_covered_wait = 3s;   // After it, the ledger has overestimated the supply.
+constexpr Duration raise_pause = 4s;        // After get_routine_count revocations.
+constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
 constexpr Duration cut_onset_duration = 3s;
 // The other edges spend the same budget, and their reports lag.
 constexpr double raise_gain = 0.5;
-// Up to this utilization, a restored player keeps its fog nodes, and takes at most
-// in_place_edge_share of the stream that its switch reserves.
-constexpr double max_in_place_utilization = 0.9;
-constexpr double in_place_edge_share = 0.3;
-constexpr double min_intact_supply_share = 0.85;
-constexpr double peak_supply_decay = 0.999;  // In each call of plan_switches.
+constexpr double max_idle_fog_utilization = 0.9;
+constexpr double max_in_place_edge_share = 0.3;  // Above it, a raise reserves its whole stream.
 // A large audience always has some players that are lowered or starved for causes of their own.
 constexpr double routine_player_share = 0.02;
 constexpr double min_idle_fog_share = 0.03;
@@ -32,9 +27,7 @@ constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a smal
 constexpr double max_replaced_fog_share = 0.5;
 // A smaller edge refuses stripes without any failure, and its players would step down needlessly.
 constexpr double min_hold_stream_count = 4;
-// While players hold keyframes and fog slots are idle, a raise reserves this share of its stream,
-// and the edge keeps this share of the increase. See journal/step-down.md.
-constexpr double held_raise_edge_share = 0.15;
+// Up to max_idle_fog_utilization, the edge keeps this share of the increase of many switches.
 constexpr double idle_fog_edge_share = 0.08;
 // On a smaller edge, the demands of a few raises do not average out.
 constexpr double min_overcommit_stream_count = 15;
@@ -222,9 +215,11 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
   const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
   switcher_.update_switches(now, std::min(spare_rate * raise_gain, survey_.headroom));
-  survey_ = survey_audience(
-      now, context_.ledger, sessions_, switcher_, join_classes_,
-      can_overcommit() && has_fog_room({}) ? idle_fog_edge_share : cheap_edge_share);
+  const bool are_switches_cheap =
+      (can_overcommit() || static_cast<double>(survey_.below_count) > get_routine_count()) &&
+      get_fog_utilization({}) <= max_idle_fog_utilization;
+  survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_,
+                            are_switches_cheap ? idle_fog_edge_share : cheap_edge_share);
   context_.ledger.set_switching_rate(survey_.get_temporary_rate());
   measure_growth(now);
   update_cut_rate(now);
@@ -234,11 +229,11 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (survey_.lowered_count > get_routine_count() || has_shortfall(audience))
     shortage_end_time_ = now + shortage_duration;
   // The players step down by themselves, and each further offer costs CPU time.
-  if (context_.surge.has_surge(now)) {
+  if (context_.surge.lacks_capacity(now)) {
     progress_time_ = now;
     return;
   }
-  restore_players(now);
+  if (!context_.surge.is_loss_recent(now)) restore_players(now);
   if (survey_.lowered_count == 0) restored_time_ = progress_time_ = now;
   is_restoration_blocked_ = now - progress_time_ > max_covered_wait;
   is_restoration_covered_ =
@@ -246,9 +241,9 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
       context_.ledger.get_claimed_rate() <= context_.ledger.get_admission_capacity();
   audience = estimate_audience();
   revoke_raises(now, audience);
-  if (!has_shortfall(audience) && survey_.lowered_count <= get_routine_count() &&
-      waiting_count_ == 0)
-    raise_players(now, audience);
+  const bool has_prior_claims =
+      has_shortfall(audience) || waiting_count_ > 0 || survey_.lowered_count > get_routine_count();
+  if (!has_prior_claims && !context_.surge.has_surge(now)) raise_players(now, audience);
 }
 
 bool RenditionPlanner::can_overcommit() const {
@@ -264,7 +259,6 @@ void RenditionPlanner::update_step_down() {
       ledger.get_capacity() >=
           context_.tracks.get_largest_track().get_stream_rate() * min_hold_stream_count &&
       ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
-  peak_supply_ = std::max(ledger.get_rates().supply, peak_supply_ * peak_supply_decay);
   ledger.set_lent_reserve(can_overcommit() ? std::min(ledger.get_whole_reserve() * max_lent_share,
                                                       survey_.revocable_rate / 2)
                                            : ByteRate{});
@@ -292,21 +286,19 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
   }
 }
 
-bool RenditionPlanner::has_fog_room(ByteRate increase) const {
-  const Ledger& ledger = context_.ledger;
-  // After a failure, the idle slots are on too few nodes to take the players as they are.
-  if (ledger.get_rates().supply < peak_supply_ * min_intact_supply_share) return false;
-  return ledger.get_rates().playing - ledger.get_rates().direct + survey_.playing_change +
-             increase <=
-         ledger.get_player_supply() * max_in_place_utilization;
+double RenditionPlanner::get_fog_utilization(ByteRate increase) const {
+  const StripeUsage<ByteRate>& rates = context_.ledger.get_rates();
+  return (rates.playing - rates.direct + survey_.playing_change + increase) /
+         std::max(ByteRate{1}, context_.ledger.get_player_supply());
 }
 
-// Together, the fog nodes go on carrying what the player had from them. If one player gets less, it
-// can step down at its held keyframe.
+// Together, the fog nodes go on carrying what the player had from them.
 double RenditionPlanner::get_switch_share(const SwitchCandidate& candidate,
                                           const EdgeTrack& target) const {
-  if (candidate.edge_share > in_place_edge_share) return 1;
-  return 1 - candidate.track->get_stream_rate() / target.get_stream_rate();
+  const ByteRate increase = target.get_stream_rate() - candidate.track->get_stream_rate();
+  const double refused_share =
+      get_refused_share(get_fog_utilization(increase)) * (increase / target.get_stream_rate());
+  return 1 - (1 - refused_share) * candidate.source_count / data_stripe_count;
 }
 
 void RenditionPlanner::restore_players(TimePoint now) {
@@ -326,12 +318,8 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
     const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();
     const bool is_covered = increase <= spare_rate;
-    const bool keeps_fog_nodes = !is_behind && now - candidate.switch_time > supply_update_delay &&
-                                 candidate.edge_share <= in_place_edge_share &&
-                                 has_fog_room(increase);
-    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate /
-                                              (keeps_fog_nodes ? in_place_edge_share : 1.0) -
-                                          unfilled_rate
+    const double edge_share = is_covered && !is_behind ? get_switch_share(candidate, *target) : 1;
+    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate - unfilled_rate
                                     : ledger.get_budget(Demand::restore).rate;
     // On a small edge, a switch also needs what other edges can grant. Others may be first to take
     // the fog slots that the player leaves, so those count only if it has no other prospect.
@@ -341,8 +329,8 @@ void RenditionPlanner::restore_players(TimePoint now) {
           to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
           ledger.get_stripe_rate(usage.track_id) * (has_waited ? usage.stripe_counts.fog : 0);
     }
-    if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
-    start_switch(now, candidate, *target);
+    if (switcher_.get_reserved_rate(candidate.peer, *target, edge_share) > free_rate) return;
+    start_switch(now, candidate, *target, edge_share);
     progress_time_ = now;
     spare_rate -= increase;
     if (target != target->stream->renditions[candidate.bound_index]) continue;
@@ -459,11 +447,9 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
         is_far_below && cut_rate_ > ByteRate{}
             ? ledger.get_budget(Demand::drain).rate / 2 - survey_.switching_rate
             : get_raise_room(*target);
-    const bool keeps_fog_nodes =
-        candidate.edge_share <= in_place_edge_share && has_fog_room(get_increase(target));
-    const double edge_share = !can_overcommit() ? 1
-                              : keeps_fog_nodes ? held_raise_edge_share
-                                                : get_switch_share(candidate, *target);
+    const double edge_share = can_overcommit() && candidate.edge_share <= max_in_place_edge_share
+                                  ? get_switch_share(candidate, *target)
+                                  : 1;
     if (switcher_.get_reserved_rate(candidate.peer, *target, edge_share) > max_rate) return;
     start_switch(now, candidate, *target, edge_share);
     budget -= get_increase(target);

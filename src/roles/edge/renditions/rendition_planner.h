@@ -70,9 +70,9 @@ class RenditionPlanner {
   void update_step_down();
   void measure_growth(TimePoint now);
   void update_cut_rate(TimePoint now);
-  // True if the fog nodes have room for `increase` beyond the pending switches.
-  [[nodiscard]] bool has_fog_room(ByteRate increase) const;
-  // The share of `target` that a raise reserves while the fog nodes are nearly full.
+  // Of the fog nodes, with `increase` beyond the pending switches.
+  [[nodiscard]] double get_fog_utilization(ByteRate increase) const;
+  // The share of the higher `target` that the player will need from the edge during its switch.
   [[nodiscard]] double get_switch_share(const SwitchCandidate& candidate,
                                         const EdgeTrack& target) const;
   void restore_players(TimePoint now);
@@ -93,7 +93,6 @@ class RenditionPlanner {
   std::uint32_t waiting_count_ = 0;
   RemoteAudience remote_;
   ByteRate join_credit_;
-  ByteRate peak_supply_;                                    // Of the fog nodes. It decays.
   std::deque<std::pair<TimePoint, double>> player_counts_;  // Of the cluster.
   double join_rate_ = 0;
   TimePoint surplus_time_;                      // When the reserve was last whole.

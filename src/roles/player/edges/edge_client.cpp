@@ -670,6 +670,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
     update.lost_stripe_count = std::exchange(lost_stripe_count_, 0);
     if (update.lost_stripe_count > 0) update.lost_node_id = timeline_.get_fog().get_lost_node_id();
     update.step_down_sequence = step_down_sequence_;
+    update.secondary_stripe_count = timeline_.get_fog().get_supply().secondary_count;
   }
   update.report = get_reporter().make_report(now, {edge.site.id, edge.is_home, edge.is_silent(now)},
                                              lease_.is_active());

@@ -336,7 +336,10 @@ void FogSources::update_supply(TimePoint now) {
     }
     const StripeSet stripes = source.get_stripes();
     if (source.corrupt_share < max_tolerated_corruption) supply_.delivering |= stripes;
-    if (source.replacement != Replacement::required) supply_.tolerated |= stripes;
+    if (source.replacement != Replacement::required) {
+      supply_.tolerated |= stripes;
+      supply_.secondary_count += source.secondary_count;
+    }
     if (!source.is_ending()) supply_.expected |= stripes;
     if (!source.is_ending() && is_live && (source.has_delivered || !requires_delivery_))
       supply_.live |= stripes;

@@ -13,9 +13,10 @@ namespace fogrelay::player {
 // Distinct stripe indices, by how far the player can rely on them. Each set includes the last.
 struct FogSupply {
   StripeSet live;
-  StripeSet expected;    // Also subscriptions that were requested moments ago.
-  StripeSet tolerated;   // Also those that lose or corrupt a few stripes.
-  StripeSet delivering;  // Also those that are about to end, but still arrive.
+  StripeSet expected;                 // Also subscriptions that were requested moments ago.
+  StripeSet tolerated;                // Also those that lose or corrupt a few stripes.
+  StripeSet delivering;               // Also those that are about to end, but still arrive.
+  std::uint32_t secondary_count = 0;  // Of the tolerated ones.
 };
 
 class FogSources {

@@ -151,5 +151,30 @@ TEST_F(RenditionPlannerTest, CompletedSearchesOfAnExpensiveClassRevokeNoRaise) {
   EXPECT_EQ(count_switches(high_id, middle_id), 0);
 }
 
+TEST_F(RenditionPlannerTest, PlayersThatKeepTheirFogNodesReturnAtOneKeyframe) {
+  set_track(0, player_count, low_id);
+  plan_switches(/*remote_lowered_count=*/1800);
+  EXPECT_EQ(count_switches(low_id, middle_id), player_count);
+}
+
+TEST_F(RenditionPlannerTest, RestorationReservesTheStripesThatOnlySecondaryStripesReplace) {
+  set_track(0, player_count, low_id);
+  for (PeerIndex peer = 0; peer < player_count; ++peer)
+    sessions.get_session(peer).secondary_stripe_count = data_stripe_count / 2;
+  plan_switches(/*remote_lowered_count=*/1800);
+  const ByteRate direct_rate = context.tracks.find_track(middle_id)->get_stream_rate() / 2;
+  EXPECT_GT(count_switches(low_id, middle_id), 0);
+  EXPECT_LE(direct_rate * count_switches(low_id, middle_id), ledger.get_capacity());
+}
+
+TEST_F(RenditionPlannerTest, RestorationsStayWithinTheFogSupplyAndTheEdgeTogether) {
+  set_fog_supply(80);
+  set_track(0, player_count, low_id);
+  for (int tick = 0; tick < 4; ++tick) plan_switches(/*remote_lowered_count=*/1800);
+  EXPECT_GT(count_switches(low_id, middle_id), 0);
+  EXPECT_LE(ByteRate{planner.get_report()->playing_rate.get_bytes_per_second()},
+            ledger.get_player_supply() + ledger.get_capacity());
+}
+
 }  // namespace
 }  // namespace fogrelay::edge
