@@ -69,6 +69,7 @@ struct Process {
   // The round trip of the first of the EdgeStatus messages that have all said to wait.
   std::optional<Period> first_rejection;
   RunTime shortage_time = -never;  // See Segment::shortage_time.
+  SwitchDecision decision;         // Since the start of the last segment.
   OfferRefusal offer_refusal;      // The latest.
   TrackId played_track;            // These two are of the last played byte.
   std::optional<std::uint64_t> last_played_offset;
@@ -512,7 +513,19 @@ class PlayerRecorder final : public SenderRecorder {
         .track = process_->track,
         .start_time = now,
         .shortage_time = std::max(process_->shortage_time, process_->supply.get_shortage_time(now)),
-        .switch_time = process_->switch_time});
+        .switch_time = process_->switch_time,
+        .decision = std::exchange(process_->decision, {})});
+  }
+
+  // From its decision on, a player may stop fetching its track, so later gaps show no shortage.
+  void record_track_request(RunTime now, TrackId track) {
+    SwitchDecision& decision = process_->decision;
+    if (track == process_->track || (track == decision.target_track &&
+                                     now <= decision.time + shard_.description.playout_deadline)) {
+      return;
+    }
+    const SequenceNumber position = process_->tracks[process_->track].played_sequence.get_next();
+    decision = {now, track, process_->supply.find_undecodable_chunk(process_->track, position)};
   }
 
   void record_stripe(RunTime now, NodeIndex source, const StripePacket& packet, StripePart part) {
@@ -604,6 +617,7 @@ class PlayerRecorder final : public SenderRecorder {
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
     if (update.player_id != process_->player_id) record_account_change(now);
     check_offer_refusal(now);
+    if (update.is_home) record_track_request(now, update.track_id);
     process_->history.add_update(now, edge, update);
     if (process_->is_outside_rollout &&
         (update.is_leaving || update.player_id != process_->player_id)) {
@@ -686,6 +700,7 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void handle_message(RunTime now, NodeIndex edge, const RepairRequest& message) {
+    record_track_request(now, message.track_id);
     for (const StripeRequest& request : message.requests) {
       trace_event({.time = now,
                    .event = "request_repair",
@@ -721,6 +736,7 @@ class PlayerRecorder final : public SenderRecorder {
       trace_event({.time = now, .event = "unsubscribe", .peer = fog, .value = update.session_id});
     }
     if (!update.ticket || update.is_leaving) return;
+    record_track_request(now, update.ticket->track_id);
     trace_event({.time = now, .event = "subscribe", .peer = fog, .value = update.ticket->serial});
     if (shard_.description.nodes[fog].outages.empty()) return;
     const std::pair ticket{fog, update.ticket->serial};

@@ -154,6 +154,12 @@ DeliveryTimes PlayerSupply::get_delivery_times(RunTime now, TrackId track,
           delivery.last_sender, delivery.is_last_repair};
 }
 
+SequenceNumber PlayerSupply::find_undecodable_chunk(TrackId track, SequenceNumber sequence) const {
+  while (get_delivery_times(never, track, sequence).decodable_time != never)
+    sequence = sequence.get_next();
+  return sequence;
+}
+
 std::vector<SourceEnd> PlayerSupply::take_source_ends() {
   restored_count_ = 0;
   shortage_end_time_ = -never;

@@ -78,6 +78,8 @@ class PlayerSupply {
   // Of a chunk that is played at `now`, which also replaces an unknown time.
   [[nodiscard]] DeliveryTimes get_delivery_times(RunTime now, TrackId track,
                                                  SequenceNumber sequence) const;
+  // Returns the first chunk from `sequence` on that is not decodable.
+  [[nodiscard]] SequenceNumber find_undecodable_chunk(TrackId track, SequenceNumber sequence) const;
   [[nodiscard]] std::vector<SourceEnd> take_source_ends();
 
  private:

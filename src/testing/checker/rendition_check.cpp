@@ -97,6 +97,18 @@ class RenditionChecker {
     return entry->second;
   }
 
+  // True if the player has left a track whose next chunk was undecodable after half the deadline.
+  [[nodiscard]] bool has_left_late_chunk(const SessionRecord& session, std::size_t index) const {
+    const Segment& segment = session.segments[index];
+    const SwitchDecision& decision = segment.decision;
+    const CatalogChunk* chunk =
+        catalogs_[session.segments[index - 1].track.value].find_chunk(decision.missing_sequence);
+    return chunk != nullptr && decision.target_track == segment.track &&
+           decision.time >= segment.start_time - switch_timeout_ &&
+           chunk->t0 >= session.admission_time &&
+           decision.time > chunk->t0 + description_.playout_deadline / 2;
+  }
+
   void check_lowering(const SessionRecord& session, std::size_t index) {
     const Segment& segment = session.segments[index];
     const TrackId previous_track =
@@ -112,7 +124,8 @@ class RenditionChecker {
       return;
     }
     const bool has_fault = has_recent_fault(segment.start_time);
-    if (has_fault && segment.shortage_time >= decision.start) {
+    if (has_fault &&
+        (segment.shortage_time >= decision.start || has_left_late_chunk(session, index))) {
       ++record_.excuses.shortage_lowering_count;
       return;
     }

@@ -190,6 +190,19 @@ struct PlayerEvent {
 // `grant_id` is the index of a direct stripe, or the session id of a subscription.
 constexpr std::uint32_t get_grant_mask(std::uint8_t grant_id) { return 1U << (grant_id % 32); }
 
+// A player's first request for a track that it does not play.
+struct SwitchDecision {
+  RunTime time = -never;
+  TrackId target_track;
+  SequenceNumber missing_sequence;  // The first chunk of its own track that was not decodable then.
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.time);
+    visit(2, self.target_track);
+    visit(3, self.missing_sequence);
+  }
+};
+
 // The part of a session from one rendition switch to the next.
 struct Segment {
   TrackId track;
@@ -202,6 +215,7 @@ struct Segment {
   // For each gap with a PlayerNotice::gap: the number of played_ranges before it.
   std::vector<std::uint64_t> reported_gaps;
   RunTime switch_time{};  // When the player named the track.
+  SwitchDecision decision;
 
   [[nodiscard]] bool has_played(SequenceNumber sequence) const {
     const auto range = std::ranges::lower_bound(played_ranges, sequence, {}, &SequenceRange::last);
@@ -215,6 +229,7 @@ struct Segment {
     visit(5, self.skips);
     visit(6, self.reported_gaps);
     visit(7, self.switch_time);
+    visit(8, self.decision);
   }
 };
 

@@ -279,6 +279,22 @@ class ShortageTest : public RenditionTest {
     return count_violations_after_lowering();
   }
 
+  // The player never plays the chunk of the high track whose t0 is 10 s.
+  int count_violations_after_decision(RunTime decision_time, std::uint8_t stripe_count) {
+    start_run();
+    play_track(high, 0s, 10s);
+    for (std::uint8_t index = 0; index < stripe_count; ++index)
+      get_node(player).record_receive(10300ms, edge, create_stripe({get_sequence(100), index}));
+    for (const RunTime time : {decision_time, RunTime{11500ms}}) {
+      trace_message(player, time, Direction::sent, edge,
+                    PlayerUpdate{.is_home = true, .track_id = low});
+    }
+    get_node(player).record_play(11600ms, {.sequence = get_track_sequence(low, 10s),
+                                           .payload = get_track_payload(low, 10s),
+                                           .track_id = low});
+    return count_violations_after_lowering(10200ms);
+  }
+
   // One stripe comes from `fog_node`, and `direct_count` come from the edge.
   void start_with_sources(NodeIndex fog_node, std::uint32_t direct_count) {
     start_run();
@@ -304,8 +320,8 @@ class ShortageTest : public RenditionTest {
   }
 
  private:
-  int count_violations_after_lowering() {
-    play_track(low, 10s, 22s);
+  int count_violations_after_lowering(RunTime start = 10s) {
+    play_track(low, start, 22s);
     play_track(high, 22s, end_time);
     return find_violations()["rendition_lowered"];
   }
@@ -315,6 +331,12 @@ TEST_F(ShortageTest, ADelayCountsOnlyIfTheChunkBecameDecodableAfterHalfTheDeadli
   EXPECT_EQ(count_violations_after_late_play(200ms), 1);
   EXPECT_EQ(count_violations_after_late_play(1000ms), 1);
   EXPECT_EQ(count_violations_after_late_play(1001ms), 0);
+}
+
+TEST_F(ShortageTest, AReplacedChunkCountsOnlyIfItIsLateAndUndecodableAtTheDecision) {
+  EXPECT_EQ(count_violations_after_decision(11050ms, 19), 0);
+  EXPECT_EQ(count_violations_after_decision(11050ms, 20), 1);
+  EXPECT_EQ(count_violations_after_decision(10950ms, 19), 1);
 }
 
 TEST_F(ShortageTest, TheRefusalInAnOfferCountsForAPlayerThatLacksALostStripe) {
