@@ -44,3 +44,30 @@ and then sends the periodic updates, reports and searches. No stream data, feed 
 | Third | 100% | 5.0 ms, 5.1 ms, 2.4 ms |
 
 In the second run, each of the 20 servers used 19 to 26% of a core in the middle of the joins. We recorded no CPU times in the first, so its cause is unknown.
+
+## The largest sites of a kickoff
+
+The run of [1.2 million viewers](million-viewers.md) gave each site one scheduler, with cores in proportion to its audience. But the role has one
+thread. A browser's join takes about 370 µs of it, with the audience's steady work, so the capital, with 3.1 times the mean audience, needed 170% of that thread.
+Small scenarios hide this, because a site with a share of two cores gets the same share of a thread.
+
+To reproduce it, we capped each scheduler's thread at that of a mean site, by a one-off edit of `CpuBudget`. The scenario was `match-day-ten-sites.toml` without its
+cut, with `site_skew = 0.9` and `fog_site_skew = -0.6`, so that its capital also has 3.1 times the mean. Seed 2, one run each, with the [site query](site-query.md):
+
+| Schedulers | Busiest thread | Wait: p90; p99 | Fed by fog nodes, p90 | Share at the last join |
+|---|---|---|---|---|
+| One for each site | 93 to 100% | 2.43; 3.73 s | 5.6 s | 66% |
+| At most 1.25 times the mean cores for each | 64 to 80% | 0.89; 1.34 s | 2.9 s | 74% |
+| For comparison, the large run | | 2.41; 4.64 s | 6.5 s | |
+
+The capital's joins kept their direct stripes, those filled every edge's ledger, and joins waited at all sites.
+
+| Option | Verdict |
+|---|---|
+| Several threads in one role | The pool, the holders and the ledger would need locks or shards, and shards of a pool are further schedulers |
+| Key exchanges on the input threads, as at an edge | It removes 16% of the thread's work, and the capital needs 60% |
+| Entries of the site list without an edge | Two schedulers could share a machine. But about 25 readers of the list, and every client of 0.4.0, take each entry for an edge |
+| **Further entries with `parent_id`** | The product has them, and no scenario had used them. Edges serve any site, so a further edge takes nothing from the totals |
+
+So this is an operator's layout, and no gain of the code. `max_scheduler_core_count` gives it to a scenario, for the same cores and bandwidth. `million.toml` has 37 entries
+on its 30 sites, and each edge has 81% of a full one's capacity and cores. Its dead site is now one of a single entry.
