@@ -1,6 +1,6 @@
 # A player's own control traffic keeps it on a lower rendition on lines below 400 kbps
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** the simulator (K5): `national-match-day.toml`, cut to 16 sites at `--bitrate-scale 0.1`, broke
 `join_overtook_lowered_player` 352 times.
@@ -43,6 +43,34 @@ second edge waits behind the first packet train. Keeping that channel open after
 and [simultaneous handshakes](fog-handshakes-congest-narrow-lines.md) are fixed. The polls and the test bursts remain. The run on 16 sites now breaks
 `join_overtook_lowered_player` twice, and no other rule. It had 181 violations, and its skips fell from 9,313 to 7,176.
 
-**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail. Only 3 of 8 seeds still show the bug, so it tries up to 12.
+**Third attempt.** The report's new evidence and a trace of bytes by sender showed the same sequence in each case. On a line of 202 kbps with a stream of
+136 kbps, the replies to polls took 60 to 80 kbps. A late status made the player ask two edges for the whole stream, because its measured queue had
+expired. The estimator then took the stripes that arrived, 135 kbps, for the line's rate. Four changes are in use:
 
-**In 0.4.0** none of the 12 seeds breaks a rule since the request budget and the step down, so the test is an ordinary one. No change aimed at this cause.
+- Replies to polls take at most 5% of a measured line, for all three kinds of poll. The player keeps its fog nodes, unlike in the first attempt.
+- The measured queue lasts until the next reply can have passed it.
+- The peak rate and the queue's drain rate count control packets.
+- If the player's own packets leave the queue at 1.1 times the stream's rate, the estimate falls no lower than the peak rate. The line then carries the
+  stream, and the player's further requests have built the queue.
+
+These are simulator runs of the test's scenario. Every row but the first counts control packets in the drain rate.
+
+| Change | Seeds | Seeds with `rendition_lowered`; with a rule of restoration | Skips for each seed |
+|---|---|---|---|
+| None | 12 | 2; 2 | 689 |
+| Fewer polls | 12 | 0; 0 | 647 |
+| The queue lasts | 12 | 1; 0 | 605 |
+| The queue lasts, and no second copy of the stream while stripes arrive (not in use) | 12 | 2; 1 | 595 |
+| The first three changes | 24 | 2; 1 | 640 |
+| Those, and the estimate stays whenever 60% of the queue is the player's own (not in use) | 18 | 1; 0 | 620 |
+| All four | 36 | 0; 0 | 649 |
+
+Twelve seeds cannot rank the single changes. The cases in which an estimate fell by over a tenth can: 43 in 24 seeds with the first three changes, and 10 in 36 with all four.
+The rule of 60% made two viewers on one line skip in 3 of 16 trials, because the one with the higher rendition owns most of their queue.
+
+**Cost.** A player on such a line hears of an offer or a new chunk up to 0.4 s later. Above 2.2 Mbps no interval changes.
+
+**Still open.** A quarter of these viewers still fail `player_not_playing` at some time, mostly after the join. That is the known issue of
+`random-narrow-line`.
+
+**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` allows none of its 12 seeds to fail. Each change has a unit test in `link_estimator_test.cpp`.

@@ -1,7 +1,6 @@
 """Simulates browsers on lines of 150 to 350 kbps, as in national-match-day.toml at a tenth."""
 
 import pytest
-from open_bugs import OpenBugError
 from processes import BUILD_DIRECTORY
 from test_bench import run_bench
 
@@ -42,9 +41,6 @@ loss_burst = 3
 RESTORATION_RULES = {"join_overtook_lowered_player", "rendition_not_restored", "below_entitlement"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OpenBugError, reason="journal/bugs/control-traffic-lowers-narrow-lines.md"
-)
 def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     path = tmp_path / "narrow-lines.toml"
     path.write_text(SCENARIO)
@@ -56,9 +52,7 @@ def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
         details = report["violation_details"] + report["liveness"]["violation_details"]
         if RESTORATION_RULES & {detail["rule"] for detail in details}:
             failed_seeds.append(seed)
-    assert len(failed_seeds) <= 4, failed_seeds
-    if failed_seeds:
-        raise OpenBugError(f"seeds {failed_seeds} break a rule of restoration")
+    assert failed_seeds == []
 
 
 @pytest.mark.parametrize("seed", [1, 2])

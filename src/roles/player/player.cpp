@@ -75,6 +75,8 @@ class PlayerImpl final : public Session {
     if (packet) {
       link_.add_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
       handle_retired_stripe(now, source, *packet);
+    } else {
+      link_.add_control_packet(now, datagram.size() + ipv4_udp_overhead);
     }
     EdgeConnection* edge = edges_.find_server(source);
     if (packet && edge == nullptr) {
@@ -150,7 +152,8 @@ class PlayerImpl final : public Session {
     // Without sources, only statuses name the new chunks.
     if (link_.get_rate() && (must_avoid_sources_ || is_in_discovery)) {
       edges_.get_current().expedite_request(
-          now, link_.is_insufficient() ? idle_poll_interval : fetch_poll_interval);
+          now, std::max(link_.is_insufficient() ? idle_poll_interval : fetch_poll_interval,
+                        link_.get_min_poll_interval()));
     }
     client_.run_tick(now, planned_supply_,
                      RequestHedger{timeline_.get_current(), client_}.select_stream_edges(now));

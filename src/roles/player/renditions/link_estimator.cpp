@@ -9,6 +9,7 @@ namespace {
 // These are to a rendition's wire rate.
 constexpr double fit_ratio = 1.2;  // The excess fetches repairs, and what the player is behind by.
 constexpr double ample_ratio = 1.5;
+constexpr double sufficient_drain_ratio = 1.1;
 constexpr double deficit_ratio = 0.9;
 // Playback that is this share of the playout deadline behind is late, below deficit_ratio and below
 // fit_ratio.
@@ -23,6 +24,9 @@ constexpr Duration rtt_sample_lifetime = 700ms;
 constexpr Duration max_deciding_sample_age = 100ms;
 constexpr Duration queue_poll_interval = 30ms;
 constexpr Duration deficit_poll_interval = 300ms;
+constexpr double poll_reply_size = 400;     // On the wire.
+constexpr double max_poll_share = 0.05;     // Of the line.
+constexpr Duration max_poll_floor = 400ms;  // Well within rtt_sample_lifetime.
 constexpr Duration edge_delay_lifetime = 1s;
 constexpr Duration repair_loss_lifetime = 1s;
 constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
@@ -30,7 +34,8 @@ constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy l
 constexpr double max_exclusive_peak_ratio = 1.4;
 constexpr double min_burst_peak_ratio = 2.5;
 constexpr double min_unchanged_rate_ratio = 0.9;  // To the estimate.
-// Jitter and control packets make a queue of only the player's own packets measure less than 1.
+// Jitter and WebRTC's own packets make a queue of only the player's own packets measure less
+// than 1.
 constexpr double min_own_queue_share = 0.6;
 constexpr Duration catch_up_duration = 3s;
 
@@ -75,6 +80,11 @@ void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::s
   meter_.add_packet(now, packet, size);
   if (rate_) queue_meter_.add_packet(now, size);
   if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
+}
+
+void LinkEstimator::add_control_packet(TimePoint now, std::size_t size) {
+  meter_.add_control_packet(size);
+  if (rate_) queue_meter_.add_packet(now, size);
 }
 
 void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duration rtt,
@@ -145,6 +155,8 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
     window_size_ =
         compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
   if (!input.has_released) limit_first_requests(now, input);
+  if (requests_.poll_interval > 0us)
+    requests_.poll_interval = std::max(*requests_.poll_interval, get_min_poll_interval());
   return std::exchange(requests_, {});
 }
 
@@ -258,14 +270,7 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
   if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
-    // Without live stripes, the window and not the line may be what limits the rate.
-    const Bitrate estimate = rate_.value_or(Bitrate{});
-    Bitrate min_rate = input.supplied_count == 0 ? scale_rate(estimate, 0.5) : Bitrate{};
-    // The window keeps catch-up from displacing live stripes, so their loss has another cause.
-    const bool loses_live_stripes = input.supplied_count > 0 && sample.loss >= min_loss;
-    if (!loses_live_stripes &&
-        queue_meter_.get_drain_rate(sample.start_time) > scale_rate(estimate, min_own_queue_share))
-      min_rate = std::max(min_rate, get_retained_rate(now, sample.peak_rate));
+    const Bitrate min_rate = compute_min_rate(input, sample);
     // A line that delivers most of its peak to this viewer is not shared, unless it is about to
     // skip.
     const bool is_exclusive =
@@ -284,6 +289,21 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                  !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
   }
   return true;
+}
+
+Bitrate LinkEstimator::compute_min_rate(const LinkInput& input, const LinkSample& sample) const {
+  const Bitrate estimate = rate_.value_or(Bitrate{});
+  // Without live stripes, the window and not the line may be what limits the rate.
+  Bitrate min_rate = input.supplied_count == 0 ? scale_rate(estimate, 0.5) : Bitrate{};
+  const Bitrate drain_rate = queue_meter_.get_drain_rate(sample.start_time);
+  // The line delivers more than the stream, so the player's further requests have built the queue.
+  if (drain_rate > get_wire_rate(input.current_rate, sufficient_drain_ratio))
+    min_rate = std::max(min_rate, std::min(estimate, sample.peak_rate));
+  // The window keeps catch-up from displacing live stripes, so their loss has another cause.
+  const bool loses_live_stripes = input.supplied_count > 0 && sample.loss >= min_loss;
+  if (!loses_live_stripes && drain_rate > scale_rate(estimate, min_own_queue_share))
+    min_rate = std::max(min_rate, get_retained_rate(sample, sample.peak_rate));
+  return min_rate;
 }
 
 void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
@@ -329,15 +349,15 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   } else if (counts.lost_count > 0 &&
              input.playback_delay >
                  scale_duration(settings_->playout_deadline, saturation_delay_ratio)) {
-    record_congestion(now,
-                      std::max(sample.received_rate, get_retained_rate(now, sample.received_rate)),
-                      sample.peak_rate, is_policed);
+    record_congestion(
+        now, std::max(sample.received_rate, get_retained_rate(sample, sample.received_rate)),
+        sample.peak_rate, is_policed);
   }
 }
 
-Bitrate LinkEstimator::get_retained_rate(TimePoint now, Bitrate measured_rate) const {
+Bitrate LinkEstimator::get_retained_rate(const LinkSample& sample, Bitrate measured_rate) const {
   const Bitrate rate = rate_.value_or(Bitrate{});
-  return now - catch_up_time_ < catch_up_duration &&
+  return sample.start_time - catch_up_time_ < catch_up_duration &&
                  measured_rate > scale_rate(rate, min_unchanged_rate_ratio)
              ? rate
              : Bitrate{};
@@ -491,7 +511,14 @@ std::uint32_t LinkEstimator::compute_window_size(TimePoint now, const LinkInput&
 }
 
 Duration LinkEstimator::get_queue_delay(TimePoint now) const {
-  return rate_ && now - rtt_sample_time_ < rtt_sample_lifetime ? queue_delay_ : 0us;
+  // The next reply waits in the same queue.
+  return rate_ && now - rtt_sample_time_ < rtt_sample_lifetime + queue_delay_ ? queue_delay_ : 0us;
+}
+
+Duration LinkEstimator::get_min_poll_interval() const {
+  if (!rate_) return 0us;
+  const double poll_rate = std::max(1.0, max_poll_share * rate_->get_bytes_per_second());
+  return std::min(from_seconds(poll_reply_size / poll_rate), max_poll_floor);
 }
 
 }  // namespace fogrelay::player

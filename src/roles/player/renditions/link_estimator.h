@@ -38,6 +38,8 @@ class LinkEstimator {
 
   // Call for each stripe packet. `size` is in wire bytes.
   void add_packet(TimePoint now, const StripePacket& packet, std::size_t size);
+  // Call for each other datagram.
+  void add_control_packet(TimePoint now, std::size_t size);
   // Call for each reply of the home edge. `min_rtt` is the shortest round trip to any edge.
   void add_rtt_sample(TimePoint now, std::uint32_t site_id, Duration rtt, Duration min_rtt,
                       bool is_edge_delayed);
@@ -63,6 +65,8 @@ class LinkEstimator {
   // How many stripes the line's queue takes at once, or 0 before the first train.
   [[nodiscard]] std::uint32_t get_burst_size() const { return burst_size_; }
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
+  // The replies to more frequent updates would take a large share of the line.
+  [[nodiscard]] Duration get_min_poll_interval() const;
   // True if the line is below the lowest rendition, and that is no short fault.
   [[nodiscard]] bool is_insufficient() const { return is_insufficient_; }
   // The same, for a line that drops packets without queueing them, as a limit on UDP alone would.
@@ -98,11 +102,13 @@ class LinkEstimator {
   void run_measurement(TimePoint now, const LinkInput& input);
   // Returns true if playback is late, or nearly, while too little arrives.
   bool check_congestion(TimePoint now, const LinkInput& input, const LinkSample& sample);
+  // The lowest rate that the line can have, although `sample` shows a queue.
+  [[nodiscard]] Bitrate compute_min_rate(const LinkInput& input, const LinkSample& sample) const;
   void confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
                     bool is_policed);
   // After a join or a switch, the player's own catch-up requests congest the line. Returns the
-  // estimate if `measured_rate` then confirms it, and otherwise zero.
-  [[nodiscard]] Bitrate get_retained_rate(TimePoint now, Bitrate measured_rate) const;
+  // estimate if `sample` began then and `measured_rate` confirms it, and otherwise zero.
+  [[nodiscard]] Bitrate get_retained_rate(const LinkSample& sample, Bitrate measured_rate) const;
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
   // Lowers window_size_ before the first chunk has been released.
   void limit_first_requests(TimePoint now, const LinkInput& input);

@@ -17,15 +17,16 @@ constexpr std::size_t min_peak_packet_count = 4;
 void LinkMeter::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   totals_.max_gap = std::max(totals_.max_gap, now - std::exchange(totals_.time, now));
   totals_.byte_count += size;
+  const std::uint64_t line_byte_count = totals_.byte_count + control_byte_count_;
   if (packet_count_ >= min_peak_packet_count) {
     const Arrival& first =
         arrivals_.at(std::max(packet_count_, arrivals_.size()) % arrivals_.size());
     totals_.peak_rate = std::max(
         totals_.peak_rate,
-        Bitrate::from_bytes_per_second(static_cast<double>(totals_.byte_count - first.byte_count) /
+        Bitrate::from_bytes_per_second(static_cast<double>(line_byte_count - first.byte_count) /
                                        to_seconds(now - first.time + 1us)));
   }
-  arrivals_.at(packet_count_++ % arrivals_.size()) = {now, totals_.byte_count};
+  arrivals_.at(packet_count_++ % arrivals_.size()) = {now, line_byte_count};
   const StripeHeader& header = packet.header;
   if (header.is_repair) return;
   LastStripe& last = last_stripes_.at(header.stripe_index);

@@ -21,6 +21,8 @@ class LinkMeter {
  public:
   // Call for each stripe packet. `size` is in wire bytes.
   void add_packet(TimePoint now, const StripePacket& packet, std::size_t size);
+  // Call for each other packet. It counts only in the peak rate.
+  void add_control_packet(std::size_t size) { control_byte_count_ += size; }
   // Call at each tick. The chunks between two grants of a direct stripe are no loss.
   void forget_direct_stripes(StripeMask ungranted_mask);
   // Call at each tick. Returns nullopt unless packets have arrived without interruption for the
@@ -45,7 +47,7 @@ class LinkMeter {
   };
   struct Arrival {
     TimePoint time;
-    std::uint64_t byte_count = 0;
+    std::uint64_t byte_count = 0;  // With control packets.
   };
   struct LastStripe {
     std::uint16_t sequence = 0;  // The low bits.
@@ -57,6 +59,7 @@ class LinkMeter {
   std::array<LastStripe, stripe_index_count> last_stripes_{};
   std::array<Arrival, 8> arrivals_;  // A ring of the last packets.
   std::size_t packet_count_ = 0;
+  std::uint64_t control_byte_count_ = 0;
   Bitrate peak_rate_;
 };
 

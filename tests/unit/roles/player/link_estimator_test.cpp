@@ -250,6 +250,43 @@ TEST(LinkEstimatorTest, QueueOfTheCatchUpAfterAJoinKeepsTheMeasuredRate) {
   EXPECT_EQ(model.get_limit_kbps(), 0);
 }
 
+TEST(LinkEstimatorTest, QueueThatDrainsFasterThanTheStreamKeepsTheMeasuredRate) {
+  LineModel model;
+  model.run_for(200ms, {.mbps = 5.2, .is_joining = true}, false);
+  model.run_for(4500ms, {.mbps = 5.2}, true);
+  model.start_catch_up(100ms, 40);
+  model.run_for(100ms, {.mbps = 5.2}, true);
+  model.start_catch_up(2100ms, 0);
+  model.run_for(300ms, {.mbps = 5.2}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 0);
+}
+
+TEST(LinkEstimatorTest, RepliesToPollsTakeAtMostATwentiethOfAMeasuredLine) {
+  LineModel model;
+  EXPECT_EQ(model.get_estimator().get_min_poll_interval(), 0us);
+  model.run_for(1s, {.mbps = 0.8, .max_queue_delay = 1s, .is_joining = true}, false);
+  EXPECT_NEAR(to_seconds(model.get_estimator().get_min_poll_interval()), 0.08, 0.005);
+}
+
+TEST(LinkEstimatorTest, QueueDelayLastsUntilTheNextReplyCanHavePassedTheQueue) {
+  LineModel model;
+  model.run_for(1s, {.mbps = 0.8, .max_queue_delay = 1s, .is_joining = true}, false);
+  LinkEstimator estimator = model.get_estimator();
+  const TimePoint sample_time{20s};
+  estimator.add_rtt_sample(sample_time, 0, rtt + 900ms, rtt, false);
+  EXPECT_EQ(estimator.get_queue_delay(sample_time + 1500ms), 900ms);
+  EXPECT_EQ(estimator.get_queue_delay(sample_time + 1700ms), 0us);
+}
+
+TEST(LinkMeterTest, PeakRateCountsTheControlPacketsBetweenStripes) {
+  LinkMeter meter;
+  for (int index = 0; index < 10; ++index) {
+    meter.add_control_packet(400);
+    meter.add_packet(TimePoint{10s + index * 40ms}, {}, 600);
+  }
+  EXPECT_NEAR(meter.get_peak_rate().bits_per_second, 200'000, 100);
+}
+
 TEST(LinkEstimatorTest, PaddingThatABusyEdgeSpoilsIsRepeatedAtOnce) {
   LineModel model;
   model.run_for(200ms, {.mbps = 5.2}, false);
