@@ -108,7 +108,6 @@ events = [{ at_s = 22, kind = "kill", role = "fog", fraction = 0.35 }]
 """
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/tests-of-0.4.0.md")
 def test_hold_causes_few_further_switches_if_it_saves_no_skip(tmp_path):
     path = tmp_path / "scenario.toml"
     path.write_text(SMALL_SCENARIO)
@@ -124,5 +123,4 @@ def test_hold_causes_few_further_switches_if_it_saves_no_skip(tmp_path):
         sum(report["rendition_switches"] for report in group)
         for group in (reports, low_delay_reports)
     ]
-    if switch_counts[0] > 1.5 * switch_counts[1]:
-        raise OpenBugError(f"the switch counts are {switch_counts}")
+    assert switch_counts[0] <= 1.5 * switch_counts[1]

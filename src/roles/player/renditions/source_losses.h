@@ -17,22 +17,35 @@ class SourceLosses {
     live_count = std::min<std::size_t>(live_count, data_stripe_count);
     if (live_count > 0) supply_time_ = now;
     const std::size_t previous_count = std::exchange(live_count_, live_count);
+    is_stalled_ = live_count < min_live_count && (is_stalled_ || previous_count >= min_live_count);
+    if (is_stalled_) stall_time_ = now;
     const std::size_t loss_count = previous_count - std::min(previous_count, live_count);
     loss_times_.insert(loss_times_.end(), loss_count, now);
     std::erase_if(loss_times_, [&](TimePoint time) { return now - time > loss_lifetime; });
   }
   // The stripes of the previous track end, and are no losses.
-  void change_track() { live_count_ = 0; }
+  void change_track() {
+    live_count_ = 0;
+    is_stalled_ = false;
+  }
 
   [[nodiscard]] std::size_t count_recent_losses() const { return loss_times_.size(); }
   [[nodiscard]] bool has_recent_supply(TimePoint now) const {
     return now - supply_time_ <= loss_lifetime;
   }
+  // True if nearly all sources have recently been silent together. They may only have stalled, and
+  // then return with their backlog.
+  [[nodiscard]] bool has_recent_stall(TimePoint now) const {
+    return now - stall_time_ <= loss_lifetime;
+  }
 
  private:
+  static constexpr std::size_t min_live_count = data_stripe_count / 4;
   static constexpr Duration loss_lifetime = 4s;
 
   std::size_t live_count_ = 0;
+  bool is_stalled_ = false;
+  TimePoint stall_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;
   std::vector<TimePoint> loss_times_;
 };

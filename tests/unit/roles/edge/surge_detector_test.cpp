@@ -67,6 +67,8 @@ struct SiteInCut {
     for (const TimePoint end_time = now + duration; now < end_time; now += 25ms) {
       for (int index = 0; index < player_count * stripe_count / tick_count; ++index)
         detector.add_lost_stripes(1, index);
+      for (int index = 0; index < player_count / 100; ++index)
+        detector.add_input_delay(backlog / 4);
       missing_count += stripe_count / tick_count;
       detector.run_tick(now, {.player_count = player_count,
                               .playing_rate = stripe_rate * player_count * data_stripe_count,
