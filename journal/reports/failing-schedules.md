@@ -110,6 +110,6 @@ The new fields and the changed deadlines moved every run. Ten saved schedules st
 None of the ten counts as a fix, and the nine are not traced. Each breaks a rule that other schedules broke before.
 
 - `random-10371` breaks `skip_not_logged`: a player on TCP with 30% loss releases nothing in its last 2 s, and reports no gap. Twelve other
-  seeds of it break the same rules on 0.4.0 and on this code, and none breaks that one.
+  seeds of it break the same rules on 0.4.0 and on this code, and none breaks that one. It is [now fixed](../bugs/exit-after-late-chunk-reports-no-gap.md).
 - `random-100120393` skips 184 chunks, so its limit of 137 was raised.
 - Sixteen seeds of `random-100120055` did not show `admitted_during_overload` again, so that bug has no schedule.

@@ -63,8 +63,17 @@ class PlayerImpl final : public Session {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     network_.set_time(now);
+    const auto is_in_gap = [this] {
+      return timeline_.get_log().is_in_gap(timeline_.get_stream().get_track_id());
+    };
+    const bool was_in_gap = is_in_gap();
     if (const std::optional<Address> peer = network_.translate_source(source))
       dispatch_datagram(now, *peer, datagram);
+    // The chunk that has ended a gap may be overdue itself, and a tick then reports the next gap.
+    if (was_in_gap && !is_in_gap()) {
+      next_timeout_ = now;
+      can_defer_tick_ = false;
+    }
   }
 
   void dispatch_datagram(TimePoint now, const Address& source, ByteView datagram) {

@@ -126,6 +126,8 @@ void Timeline::end_session(TimePoint now) {
   }
   if (has_switched_ && find_previous() == nullptr && get_assembler().is_started())
     log_.start_track(get_stream(), get_assembler().get_next_sequence());
+  // A late chunk may have ended a gap since the last tick.
+  if (find_previous() == nullptr && log_.get_match()) get_current().report_gap(now);
 }
 
 void Timeline::end_match(TimePoint now) {

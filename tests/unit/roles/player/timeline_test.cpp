@@ -81,6 +81,8 @@ class SwitchRecorder final : PlayerOutput {
     stream.add_match_sequence(sequence);
     log_.play_chunk(stream, {}, {.sequence = sequence, .delay = 3s});
   }
+  void start_match() { log_.start_match({}); }
+  void end_session() { timeline_.end_session(now_); }
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms)
       timeline_.run_tick(now_);
@@ -123,6 +125,16 @@ class SwitchRecorder final : PlayerOutput {
   Timeline timeline_{cluster_, hooks_, network_, random_, log_};
   std::string events_;
 };
+
+TEST(TimelineTest, ExitAfterALateChunkReportsAGap) {
+  SwitchRecorder recorder;
+  recorder.start_match();
+  recorder.deliver_chunk(old_track, 10);
+  recorder.run_for(4s);
+  recorder.deliver_chunk(old_track, 11);
+  recorder.end_session();
+  EXPECT_EQ(recorder.get_events(), " track:1 1:10 gap 1:11 gap");
+}
 
 TEST(TimelineTest, FirstChunksAfterASwitchAreNoBacklog) {
   SwitchRecorder recorder;
