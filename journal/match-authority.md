@@ -80,7 +80,6 @@ the only true entry, so those cases stay, each with its own count in the checker
 
 | Bug | Cause |
 |---|---|
-| If all servers lose their state during a match, and the serial decreases, running players miss the next end and log the break as skips. 0.4.0 does the same | Their match covers all lower serials. Ending it at a lower serial of a later epoch needs new rules for the missed ranges too. Restart the players |
 | While one edge lacks the end record, a player of 0.4.0 repeats `ended` during the break | That edge answers "waiting", because it has only the request. Newer players report one `ended` |
 
 ## Costs

@@ -81,6 +81,26 @@ def test_player_plays_on_after_the_servers_have_lost_their_serial(start_cluster)
     assert len(player.read_events("ended")) == 1
 
 
+def test_player_ends_a_match_whose_serial_the_servers_have_lost(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    operator = Operator(cluster)
+    operator.send_control("end-match")
+    operator.send_control("start-match")
+    player = cluster.start_player()
+    wait_for_playback([player], 1)
+    for member in cluster.members:
+        cluster.kill_member(member)
+    shutil.rmtree(cluster.directory / "data")
+    for member in cluster.members:
+        cluster.restart_member(member)
+    wait_for_playback([player], 3)
+    operator.send_control("end-match")
+    wait_until(lambda: player.read_events("ended"), "the ended event")
+    operator.send_control("start-match")
+    wait_for_playback([player], 1)
+    assert len(player.read_events("ended")) == 1
+
+
 def test_single_standby_confirms_no_match_command(start_cluster):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--origin-count", 3)
     operator, origins = Operator(cluster), cluster.get_members("origin")

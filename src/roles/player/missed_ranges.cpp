@@ -77,6 +77,13 @@ void MissedRanges::limit_ranges(TrackId track_id, SequenceNumber sequence) {
   }
 }
 
+void MissedRanges::replace_match(const MatchId& match, const MatchId& new_match,
+                                 SequenceNumber first) {
+  for (MissedRange& range : ranges_) {
+    if (range.match == match && range.first >= first) range.match = new_match;
+  }
+}
+
 void MissedRanges::resolve_ranges(const StreamIndex& index, const MatchBound& bound) {
   for (const MissedRange& range : std::exchange(ranges_, {})) {
     const RangeResolution resolution = resolve_range(index, bound, range);

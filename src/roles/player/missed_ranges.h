@@ -51,6 +51,8 @@ class MissedRanges {
   void limit_deadlines(TrackId track_id, SequenceNumber sequence, TimePoint deadline);
   // Ends the track's ranges that await the end of a match before `sequence`.
   void limit_ranges(TrackId track_id, SequenceNumber sequence);
+  // Moves the ranges of `match` that start at `first` or later to `new_match`.
+  void replace_match(const MatchId& match, const MatchId& new_match, SequenceNumber first);
   // Finds the parts that `index` or `bound` shows to be chunks of their match. Drops the parts that
   // follow the end of their match.
   void resolve_ranges(const StreamIndex& index, const MatchBound& bound);

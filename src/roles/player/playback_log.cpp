@@ -42,6 +42,7 @@ void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header
   }
   if (needs_keyframe_ && !chunk.random_access_offset) return;
   advance_position(chunk.sequence);
+  if (!match_epoch_) match_epoch_ = chunk.sequence.get_epoch();
   played_deadline_ = get_max_deadline() - chunk.delay;
   missed_.limit_deadlines(track_id_, chunk.sequence, played_deadline_ + stream.get_clock_error());
   resolve_ranges(stream);
@@ -158,6 +159,7 @@ std::vector<IndexRequest> PlaybackLog::complete_index_requests(
 
 void PlaybackLog::start_match(const MatchId& match) {
   if (match_ && !match_->covers_match(match)) end_match();
+  if (match_ != match) match_epoch_.reset();
   is_between_matches_ = false;
   match_ = match;
 }
@@ -318,7 +320,32 @@ void PlaybackLog::add_range(const MissedRange& range) {
   output_.report_notice(PlayerNotice::gap, std::to_string(dropped_range->first.value));
 }
 
+// Servers that have lost their state count the serials anew, and match_ would cover their break.
+// The match continues under the serial before that break, once its earlier chunks are released.
+void PlaybackLog::follow_lowered_serial() {
+  if (!match_ || !match_epoch_ || position_.get_epoch() <= *match_epoch_) return;
+  const RecordChain& chain = index_.get_chain(track_id_);
+  const auto is_lowered = [&](const IndexRecord& span) {
+    return span.first_sequence.get_epoch() > *match_epoch_ &&
+           span.match.stream_id == match_->stream_id && span.match.serial < match_->serial;
+  };
+  const auto end = std::ranges::find_if(chain.get_records(), [&](const auto& entry) {
+    return is_lowered(entry.second) && is_break(entry.second.match);
+  });
+  if (end == chain.get_records().end()) return;
+  const auto start = std::ranges::find_if(
+      chain.get_records(), [&](const auto& entry) { return is_lowered(entry.second); });
+  const auto first = SequenceNumber::from_parts(start->second.first_sequence.get_epoch(), 0);
+  if (position_ < first) return;
+  const MatchId match = end->second.match.get_match();
+  missed_.replace_match(*match_, match, first);
+  if (bound_.match == match_) bound_.match = match;
+  match_ = match;
+  match_epoch_ = end->second.first_sequence.get_epoch();
+}
+
 void PlaybackLog::log_missed_chunks() {
+  follow_lowered_serial();
   missed_.resolve_ranges(index_, bound_);
   log_overdue_chunks();
 }

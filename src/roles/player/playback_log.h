@@ -136,6 +136,7 @@ class PlaybackLog {
   void clear_position();
   void add_range(SequenceNumber first, SequenceNumber end, SkipCause cause = {});
   void add_range(const MissedRange& range);
+  void follow_lowered_serial();
   void log_missed_chunks();
   void log_overdue_chunks();
   void emit_skips(const MissedRange& range);
@@ -149,6 +150,7 @@ class PlaybackLog {
   PlaybackReporter reporter_;
   std::map<TrackId, RenditionChange> pending_renditions_;
   std::optional<MatchId> match_;
+  std::optional<std::uint32_t> match_epoch_;  // Of the first chunk that played in match_.
   StreamIndex index_;
   MissedRanges missed_;
   MatchBound bound_;

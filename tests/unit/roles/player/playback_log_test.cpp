@@ -67,6 +67,24 @@ TEST_F(PlaybackLogTest, OverlappingSessionContinuesWithoutAKeyframeOrADiscontinu
   EXPECT_EQ(log.get_counters().played_count, 2);
 }
 
+TEST_F(PlaybackLogTest, BreakWithALowerSerialInALaterEpochEndsTheMatch) {
+  index.add_match(2, make_sequence(1, 3));
+  log.start_match({.serial = 2});
+  play_sequence(1, 4);
+  index.add_epoch(2, make_sequence(1, 4));
+  play_sequence(2, 0);
+  index.answer_requests(log, make_sequence(1, 4));
+  EXPECT_EQ(log.get_match()->serial, 2U);  // The origin may yet learn of that serial.
+  index.add_match(1, make_sequence(2, 1));
+  index.add_match(2, make_sequence(2, 5));
+  receive_index();
+  EXPECT_EQ(log.get_match()->serial, 0U);
+  events.clear();
+  log.end_match();
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("late 2:1"));
+}
+
 TEST_F(PlaybackLogTest, CountsTheSkipsBetweenTwoSessions) {
   play_sequence(1, 4);
   log.end_session(infinite_future);
