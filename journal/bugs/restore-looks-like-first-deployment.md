@@ -1,16 +1,24 @@
-# If no machine with the cluster's controls answers, a restored cluster can admit revoked accounts.
+# If no machine with the cluster's controls answered, a restored cluster could admit revoked accounts.
 
-Status: open. Area: Access.
+Status: fixed. Area: Access.
 
 **Found by** a tester, as the rest of [two](restored-keys-count-as-first-deployment.md) [fixes](moved-origin-confirms-empty-controls.md). It takes an erased origin, and new sites while the
 old ones are off.
 
-**Fixed part.** New sites that were a majority of all servers confirmed each other's empty controls. Edges and schedulers now record an empty disk, as origins do. If the site list or any control
+**First fix.** New sites that were a majority of all servers confirmed each other's empty controls. Edges and schedulers now record an empty disk, as origins do. If the site list or any control
 shows that the cluster is older, a majority must include a server that is not new, unless every server answers. Counting only the old servers was rejected: one lost site and one that
 is off would then stop a cluster of three. `test_majority_with_empty_disks_waits_for_a_server_of_the_older_cluster` shows it.
 
 **Cost.** Such a cluster admits nobody until an old site returns, or `set-sites` removes the absent ones.
 
-**Open part.** The operator's directory is a copy from before the first `deploy`. Every disk that answers is then empty, and the operator's files equal those of the first deployment. No program
-can tell the two apart, so it must wait for the absent sites in both or in neither. Waiting was the earlier behaviour, and [kept a first deployment from serving](first-deployment-waits-for-absent-site.md).
-This part has no test.
+**Second fix.** The operator's directory may be a copy from before the first `deploy`. Every disk that answers is then empty, and the files' contents equal those of the first deployment, so we had
+thought that no program can tell the two apart. Their metadata can: `never-deployed` now has the change time of `signing_seed`, which no copy preserves. Waiting in both cases
+[kept a first deployment from serving](first-deployment-waits-for-absent-site.md).
+
+The same mistake had two more forms. With an unchanged list of sites, an erased origin took any deployment for the first, so each later `deploy` now leaves the file `redeployed` on all machines.
+And a replaced `cluster_secret` made `configure` write `never-deployed` again.
+
+**Cost and limit.** If the directory is copied, or its keys get another owner or mode, before the first `deploy`, that deployment waits for all sites. A snapshot of the whole file system preserves the change
+time. Servers that lose their state directories after the only `deploy`, while all others are off, also still look like a first deployment.
+
+**Tests.** `test_copy_from_before_the_first_deployment_is_no_first_deployment` and `test_redeployed_servers_with_empty_disks_wait_for_the_absent_site`.

@@ -312,10 +312,11 @@ void ControlReplica::update_gate() {
     is_new_origin_ = false;
     write_due_time_ = now_;
   }
-  // A site list from after the first deployment, or any control, shows that the cluster is older
+  // A later deployment or site list than the first, or any control, shows that the cluster is older
   // than a new origin. At a first deployment, no server has controls, so sites that are off must
   // not block the others.
-  gossip_.set_replacement(is_new_origin_ && (site_list_version_ > config_.first_site_list_version ||
+  gossip_.set_replacement(is_new_origin_ && (config_.is_redeployed ||
+                                             site_list_version_ > config_.first_site_list_version ||
                                              !controls_->state.versions.empty()));
   if (std::exchange(is_catching_up_, gossip_.is_catching_up()) != gossip_.is_catching_up()) {
     catch_up_start_time_ = now_;

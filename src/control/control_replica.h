@@ -36,6 +36,7 @@ struct ReplicaConfig {
   ServerName name;
   std::vector<Address> origins;               // Without this server.
   std::uint32_t first_site_list_version = 0;  // Of the first deployment.
+  bool is_redeployed = false;                 // A later deployment has written this server's files.
   // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
   // rejects the site list.
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};

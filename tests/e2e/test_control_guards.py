@@ -153,6 +153,25 @@ def test_new_origin_waits_for_sites_only_after_the_first_deployment(start_cluste
     operator.wait_until_ready(edge)
 
 
+def test_redeployed_servers_with_empty_disks_wait_for_the_absent_site(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    edges, schedulers = cluster.get_members("edge"), cluster.get_members("scheduler")
+    operator.send_control("revoke-accounts", "unpaid")
+    for server in (origin, *edges, *schedulers):
+        cluster.kill_member(server)
+    (cluster.directory / "redeployed").touch()
+    for server in (origin, edges[0], schedulers[0]):
+        shutil.rmtree(cluster.directory / "data" / server.name)
+        cluster.restart_member(server)
+    wait_until(lambda: "metrics" in operator.get_status()["servers"][1], "the status of the edge")
+    wait_until(lambda: edges[0].get_metrics()["uptime_seconds"] > 4, "4 s of uptime")
+    assert edges[0].get_metrics()["controls_catching_up"] == 1
+    cluster.restart_member(edges[1])
+    operator.wait_until_ready(edges[0])
+    operator.wait_for_summary(controls=["1 revoked account"])
+
+
 def test_last_edge_is_not_drained_after_a_restart_of_the_origin(start_cluster) -> None:
     cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
     operator, (origin,) = Operator(cluster), cluster.get_members("origin")

@@ -158,6 +158,20 @@ def test_early_copy_with_a_moved_origin_is_no_first_deployment(deployment, tmp_p
         deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-cluster.toml")
 
 
+def test_copy_from_before_the_first_deployment_is_no_first_deployment(deployment, tmp_path):
+    deployment.run_configure()
+    backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
+    deployment.run_script()
+    assert not list(deployment.directory.glob("etc/*/fogrelay/redeployed"))
+    shutil.rmtree(deployment.directory / "etc" / ORIGIN_IPS[0])
+    deployment.cluster = backup
+    deployment.run_script()
+    with pytest.raises(FileNotFoundError):
+        deployment.read_file(ORIGIN_IPS[0], "fogrelay/first-cluster.toml")
+    for ip in (ORIGIN_IPS[0], SITE_IPS[0]):
+        assert deployment.read_file(ip, "fogrelay/redeployed") == ""
+
+
 def test_other_keys_never_replace_those_of_the_machines(deployment):
     deployment.deploy_machines()
     secret = deployment.read_file(SITE_IPS[0], "fogrelay/keys/cluster_secret")

@@ -1,11 +1,13 @@
 #include "apps/launcher/deployment_files.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "apps/admin/operator_config.h"
 #include "apps/config/cluster_config.h"
+#include "apps/config/key_ring_file.h"
 #include "apps/fleet/enrolment_server.h"
 #include "apps/launcher/etcd_certificates.h"
 #include "apps/launcher/key_directory.h"
@@ -14,6 +16,7 @@
 #include "apps/server/track_ids.h"
 #include "drivers/http/embedded_files.h"
 #include "drivers/posix/clock.h"
+#include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::launcher {
@@ -238,13 +241,20 @@ class DeploymentWriter {
   }
 
   // The file holds only for its keys and origins. Other keys are restored ones, and other origins
-  // may replace those that a copy of this directory has deployed.
+  // may replace those that a copy of this directory has deployed. It also has the change time of
+  // the signing seed, which no copy preserves: the original may have been deployed since.
   void update_undeployed_file(bool had_keys) const {
     constexpr std::size_t max_file_size = 1 << 16;
     const fs::path path = directory_ / undeployed_file_name;
     std::string text = config::format_public_keys(derive_public_keys(key_directory_));
     for (const Machine& origin : deployment_.origins) text += format_admin_ip(origin) + '\n';
-    if (!had_keys) {
+    struct stat status {};
+    posix::check_system_call(stat((key_directory_ / signing_seed_file_name).c_str(), &status),
+                             "cannot read the change time of signing_seed");
+    text += fmt::format("{}.{:09}\n", status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+    const std::string ring_text =
+        posix::read_secret_file(key_directory_ / cluster_secret_file_name);
+    if (!had_keys && config::parse_replaced_secrets(ring_text).empty()) {
       write_plain_file(path, text);
     } else if (fs::exists(path) && posix::read_text_file(path, max_file_size) != text) {
       fs::remove(path);

@@ -26,6 +26,7 @@ struct ServerHostOptions {
   std::filesystem::path operators_path;
   std::vector<std::string> replaced_secrets;  // From config::parse_replaced_secrets.
   std::uint32_t first_site_list_version = 0;  // Of the first deployment. Only origins read it.
+  bool is_redeployed = false;  // `deploy` has run on a cluster that it had deployed before.
 };
 
 struct OriginFile {

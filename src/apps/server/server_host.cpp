@@ -122,6 +122,7 @@ class ServerHost {
          .name = name_,
          .origins = std::move(other_origins),
          .first_site_list_version = options_.first_site_list_version,
+         .is_redeployed = options_.is_redeployed,
          .apply_controls = target.apply_controls,
          .get_committed_matches = target.get_committed_matches,
          .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path),
