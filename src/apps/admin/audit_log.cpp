@@ -12,6 +12,7 @@
 #include "control/control_basis.h"
 #include "control/json_parser.h"
 #include "drivers/posix/clock.h"
+#include "drivers/posix/disk_reserve.h"
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/time_text.h"
 
@@ -22,6 +23,7 @@ using RotatingFile = spdlog::sinks::rotating_file_sink_st;
 
 constexpr std::size_t max_file_size = 16 << 20;
 constexpr std::size_t rotated_file_count = 3;
+constexpr std::size_t reserved_size = 512 << 10;  // About 2,000 entries.
 
 struct PendingLines {
   std::deque<std::string> lines;
@@ -137,10 +139,13 @@ void AuditLog::add_entry(const AuditEntry& entry) const {
   while (pending.size > max_file_size) pending.remove_oldest();
   try {
     write_lines(path_, pending);
+    reserve_space();
   } catch (const std::exception& error) {
     spdlog::error("cannot write to the audit log: {}. The entry is {}", error.what(), line);
   }
 }
+
+void AuditLog::reserve_space() const { posix::reserve_file_space(path_, reserved_size); }
 
 void AuditLog::sync_entries() const {
   try {

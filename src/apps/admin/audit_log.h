@@ -38,6 +38,8 @@ class AuditLog {
 
   // A failure is logged with the entry, and does not stop the request. The entry is then pending.
   void add_entry(const AuditEntry& entry) const;
+  // Lets the next entries be written on a full disk. add_entry renews the reservation.
+  void reserve_space() const;
   // Makes the written entries outlast a power loss. A failure is logged.
   void sync_entries() const;
   // Returns false if entries remain pending.

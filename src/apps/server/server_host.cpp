@@ -25,6 +25,7 @@
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/descriptor_limit.h"
+#include "drivers/posix/disk_reserve.h"
 #include "drivers/posix/service.h"
 #include "drivers/posix/text_file.h"
 #include "drivers/posix/worker_pool.h"
@@ -34,6 +35,8 @@
 
 namespace fogrelay::server {
 namespace {
+
+constexpr std::size_t exit_reserve_size = 4 << 20;
 
 void run_logged_service(posix::EventLoop& loop, Node& node) {
   loop.add_periodic_task(250ms, [&node, was_ready = false](TimePoint) mutable {
@@ -113,7 +116,12 @@ class ServerHost {
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", format_server_name(name_),
                  format_address(loop_.get_local_address()));
+    // Its end leaves room for the last writes of the session records and the delivered bytes.
+    std::optional<posix::DiskReserve> exit_reserve;
     if (!options_.state_directory.empty()) {
+      admin::AuditLog{options_.state_directory, name_}.reserve_space();
+      if (name_.role == Role::edge || name_.role == Role::scheduler)
+        exit_reserve.emplace(options_.state_directory / "exit-reserve", exit_reserve_size);
       admin::adopt_stored_controls(options_.state_directory, *config.keys, name_,
                                    options_.replaced_secrets);
     }
