@@ -9,7 +9,6 @@
 
 #include "base/stripes.h"
 #include "wire/coding/chunk_cipher.h"
-#include "wire/coding/chunk_signature.h"
 
 namespace fogrelay::inline wire {
 namespace {
@@ -208,7 +207,7 @@ bool verify_chunk(ByteView sealed_chunk, const Key256& origin_public_key) {
   if (!parse_chunk_header(sealed_chunk)) return false;
   const std::size_t signed_size = sealed_chunk.size() - chunk_signature_size;
   const Key256 digest = compute_sha256(sealed_chunk.first(signed_size));
-  return verify_chunk_signature(sealed_chunk.subspan(signed_size), digest, origin_public_key);
+  return verify_signature(sealed_chunk.subspan(signed_size), digest, origin_public_key);
 }
 
 std::optional<ChunkContent> decrypt_chunk(ByteView sealed_chunk, const ContentKey& content_key,
