@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 namespace fogrelay::inline base {
 
@@ -29,6 +30,16 @@ constexpr std::uint8_t get_secondary_index(std::uint8_t primary_index, std::uint
   return static_cast<std::uint8_t>(
       data_stripe_count +
       (primary_index + parity_count - data_stripe_count + position * index_step) % parity_count);
+}
+
+// The inverse of get_secondary_index, for the positions up to `max_position`.
+constexpr std::optional<std::uint32_t> find_stripe_position(
+    std::uint8_t primary_index, std::uint8_t stripe_index,
+    std::uint32_t max_position = max_secondary_count) {
+  for (std::uint32_t position = 0; position <= max_position; ++position) {
+    if (get_secondary_index(primary_index, position) == stripe_index) return position;
+  }
+  return std::nullopt;
 }
 
 // Bit n stands for data stripe n.

@@ -18,6 +18,7 @@
 #include "wire/file_messages.h"
 #include "wire/index_messages.h"
 #include "wire/receipt_messages.h"
+#include "wire/substitute_request.h"
 #include "wire/track.h"
 
 namespace fogrelay::inline wire {
@@ -311,6 +312,7 @@ struct FeedUpdate {
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count.
   std::vector<FeedExtension> extensions;
   std::optional<TrackId> slot_track_id;  // A slot carries one stripe of this track.
+  std::vector<SubstituteRequest> substitute_requests;
 };
 
 struct FeedStatus {
@@ -554,6 +556,8 @@ struct SubscriptionUpdate {
   // The first chunk of the stripes that this update adds, if it precedes the live one.
   SequenceNumber start_sequence;
   std::uint8_t secondary_count = 0;  // Further stripes within the slot; see get_secondary_index.
+  // Of the subscription's track, or of the one from which it was last changed.
+  std::vector<SubstituteRequest> substitute_requests;
 };
 
 enum class SubscriptionState : std::uint8_t {
@@ -573,7 +577,8 @@ struct SubscriptionStatus {
   std::optional<ReceiptOffer> receipt_offer;
   std::vector<Bytes> index_records;  // Signed. They answer SubscriptionUpdate::index_request.
   std::uint8_t secondary_limit =
-      0;  // The node grants SubscriptionUpdate::secondary_count up to it.
+      0;                           // The node grants SubscriptionUpdate::secondary_count up to it.
+  bool sends_substitutes = false;  // It reads SubscriptionUpdate::substitute_requests.
 };
 
 // From an edge to one of its clients, which returns it at once.

@@ -92,10 +92,10 @@ def test_viewers_do_not_skip_after_a_loss_late_in_a_keyframe_interval(tmp_path):
         raise OpenBugError(report["skip_free_fraction"])
 
 
-def test_low_delay_setting_lowers_the_delay_and_gives_up_the_protection(tmp_path):
+def test_low_delay_setting_lowers_the_delay_and_survives_throttled_nodes(tmp_path):
     report = run_failure(tmp_path, "throttled", "--set", "low_delay=true")
     assert report["timeline"][12]["p99_ms"] < 600
-    assert report["skip_free_fraction"] < 0.98
+    assert report["skip_free_fraction"] >= 0.98
 
 
 SMALL_SCENARIO = """name = "small-power-cut"

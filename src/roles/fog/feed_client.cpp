@@ -221,6 +221,8 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
           {id, track.secondary_count, std::exchange(track.start_sequence, {})});
     }
   }
+  update_.substitute_requests.clear();
+  if (edge.is_feeding) update_.substitute_requests.swap(tracks_.get_substitute_requests());
   update_.index_requests.clear();
   for (const auto& [id, track] : tracks_.get_tracks()) {
     if (track.is_held && edge.is_feeding)

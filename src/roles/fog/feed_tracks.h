@@ -53,6 +53,10 @@ class FeedTracks {
   [[nodiscard]] TrackId get_slot_track_id() const { return slot_track_id_; }
   // When an edge last reported FeedStatus::may_have_starved_players.
   [[nodiscard]] TimePoint get_starvation_time() const { return starvation_time_; }
+  // Those of the next update.
+  [[nodiscard]] std::vector<SubstituteRequest>& get_substitute_requests() {
+    return substitute_requests_;
+  }
   [[nodiscard]] IndexRelay& get_index_relay() { return index_relay_; }
   [[nodiscard]] const IndexRelay& get_index_relay() const { return index_relay_; }
 
@@ -65,6 +69,7 @@ class FeedTracks {
   TrackId slot_track_id_;
   TimePoint status_time_ = infinite_past;
   TimePoint starvation_time_ = infinite_past;
+  std::vector<SubstituteRequest> substitute_requests_;
   IndexRelay index_relay_;
 };
 

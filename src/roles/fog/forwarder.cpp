@@ -11,6 +11,8 @@ constexpr std::size_t max_stored_count = 4096;
 constexpr std::uint64_t max_backfill_count = 64;  // In chunks.
 constexpr int min_outage_count = 4;
 constexpr std::int64_t live_priority_spacing = 5;  // In chunk intervals.
+// Of the playout deadline. The substitutes of an older chunk precede the live stripes.
+constexpr double urgent_age_ratio = 0.5;
 constexpr double spare_burst_seconds = 0.5;
 
 // Spreads each subscriber's omissions evenly over chunks, and each chunk's over subscribers.
@@ -25,7 +27,15 @@ bool should_omit(const Subscriber& subscriber, SequenceNumber sequence, double s
 
 Forwarder::Forwarder(const Settings& settings, PacedNetwork& network, const FeedTracks& tracks,
                      SubscriberTable& table)
-    : settings_(settings), network_(network), tracks_(tracks), table_(table) {}
+    : settings_(settings),
+      network_(network),
+      tracks_(tracks),
+      table_(table),
+      substitutes_(settings.playout_deadline,
+                   [this](TrackId track_id, SequenceNumber sequence, std::uint8_t index) {
+                     const StoredStripe* stripe = find_stripe(track_id, sequence, index);
+                     return stripe == nullptr ? std::nullopt : std::optional{stripe->arrival_time};
+                   }) {}
 
 void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) {
   drain_share_ = drain_share;
@@ -61,6 +71,7 @@ void Forwarder::add_stripe(TimePoint now, const Stripe& stripe) {
   stored->next_subscriber_index = 0;
   stored->data.assign(stripe.data.begin(), stripe.data.end());
   stripe_size_ = stripe.data.size();
+  substitutes_.record_arrival(stripe.header);
   next_timeout_ = std::min(next_timeout_, now);
   std::vector<Subscriber>& subscribers = table_.get_subscribers();
   const auto is_receiver = [&](const Subscriber& subscriber) {
@@ -102,7 +113,7 @@ void Forwarder::add_retransmissions(TimePoint now, const RetransmitRequest& requ
         now < stripe->delivery_time ||
         (stripe->queued_size && request.subscriber_index >= stripe->next_subscriber_index);
     if (is_in_flight || subscriber.get_request_flag(sequence) ||
-        !charge_retransmission(now, subscriber))
+        !charge_retransmission(now, subscriber, *tracks_.find_track(subscriber.track_id)))
       continue;
     subscriber.get_request_flag(sequence) = true;
     retransmissions_.push_back({sequence, request.subscriber_index});
@@ -114,6 +125,9 @@ void Forwarder::add_retransmissions(TimePoint now, const RetransmitRequest& requ
 SequenceNumber Forwarder::add_backfill(TimePoint now, const Backfill& backfill) {
   Subscriber& subscriber = table_.get_subscribers()[backfill.subscriber_index];
   const FeedTrack& track = *tracks_.find_track(subscriber.track_id);
+  // The node knows a track that it has not held only from statuses, so the edge may have the chunk.
+  if (backfill.start_sequence > track.latest_sequence && subscriber.secondary_count > 0)
+    return backfill.start_sequence;
   if (!backfill.start_sequence.is_set() ||
       track.latest_sequence.value - backfill.start_sequence.value >= max_backfill_count) {
     return {};
@@ -129,7 +143,7 @@ SequenceNumber Forwarder::add_backfill(TimePoint now, const Backfill& backfill) 
           backfill.subscriber_index >= stripe->next_subscriber_index) {
         continue;
       }
-      if (!charge_retransmission(now, subscriber, table_.get_usage().get_size(track)))
+      if (!charge_retransmission(now, subscriber, track, table_.get_usage().get_size(track)))
         return missing_sequence;
       if (stripe != nullptr) {
         retransmissions_.push_back({sequence, backfill.subscriber_index, index});
@@ -144,26 +158,66 @@ SequenceNumber Forwarder::add_backfill(TimePoint now, const Backfill& backfill) 
   return missing_sequence;
 }
 
+void Forwarder::add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
+                                std::vector<SubstituteRequest>& fetch_requests) {
+  if (substitutes.requests.size() > max_substitute_request_count) return;
+  for (const SubstituteRequest& request : substitutes.requests) {
+    const Subscriber& subscriber = table_.get_subscribers()[substitutes.subscriber_index];
+    if (subscriber.retransmit_time > now ||
+        !subscriber.find_substitute_session(request.track_id, request.stripe_index)) {
+      continue;
+    }
+    substitutes_.add_request(now, *tracks_.find_track(request.track_id), request,
+                             substitutes.subscriber_index, subscriber.stripe_index, fetch_requests);
+    next_timeout_ = std::min(next_timeout_, now);
+  }
+}
+
 // A subscriber can draw the longest backlog at once. In the long run it gets a quarter more than
 // its stripe from spare upload, and otherwise only as much as drains.
-bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber, double slot_share) {
+bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber, const FeedTrack& track,
+                                      double slot_share) {
   const Duration max_backlog = get_discard_backlog(settings_);
   const TimePoint allowed_time = std::max(
       subscriber.retransmit_time, now - scale_duration(max_backlog, 1 / backlog_drain_ratio));
   if (allowed_time > now || get_backlog() > max_backlog) return false;
   const bool is_spare = spare_bucket_.try_consume_tokens(now, static_cast<double>(stripe_size_));
-  const Duration chunk_interval = tracks_.find_track(subscriber.track_id)->chunk_interval;
   subscriber.retransmit_time =
       allowed_time +
-      scale_duration(chunk_interval, slot_share * (is_spare ? 4 : 1 / backlog_drain_ratio));
+      scale_duration(track.chunk_interval, slot_share * (is_spare ? 4 : 1 / backlog_drain_ratio));
   return true;
 }
 
 void Forwarder::send_stripes(TimePoint now) {
-  bool can_continue = now < live_priority_end_time_ || send_retransmissions();
+  bool can_continue =
+      send_substitutes(now, now - scale_duration(settings_.playout_deadline, urgent_age_ratio));
+  if (can_continue) can_continue = now < live_priority_end_time_ || send_retransmissions();
   if (can_continue) can_continue = send_queued_stripes(now);
   if (can_continue) can_continue = send_retransmissions();
+  if (can_continue) can_continue = send_substitutes(now, now);
   next_timeout_ = can_continue ? infinite_future : network_.get_batch_time();
+}
+
+bool Forwarder::send_substitutes(TimePoint now, TimePoint max_chunk_time) {
+  const auto send_substitute = [&](const SubstituteQueue::Job& job, std::size_t subscriber_index) {
+    Subscriber& subscriber = table_.get_subscribers()[subscriber_index];
+    const StoredStripe* stripe = find_stripe(job.track_id, job.sequence, job.stripe_index);
+    const auto session_id = subscriber.find_substitute_session(job.track_id, job.stripe_index);
+    if (stripe == nullptr || !session_id) return true;
+    if (!can_send_stripe(subscriber, job.sequence, stripe->data.size())) return false;
+    // The upload that a change of the track frees is spare only some time after the request.
+    const FeedTrack& track = *tracks_.find_track(job.track_id);
+    if (!charge_retransmission(now, subscriber, track, table_.get_usage().get_size(track)))
+      return true;
+    StripeHeader header = stripe->header;
+    header.is_repair = true;
+    header.session_id = *session_id;
+    send_stripe(network_, subscriber.path.address, subscriber.key, settings_, header, stripe->data,
+                subscriber.path.datagram_limit);
+    ++retransmitted_count_;
+    return true;
+  };
+  return substitutes_.send_stripes(now, max_chunk_time, std::ref(send_substitute));
 }
 
 bool Forwarder::send_queued_stripes(TimePoint now) {
@@ -241,14 +295,18 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
 
 bool Forwarder::send_to_subscriber(const Subscriber& subscriber, StripeHeader header,
                                    ByteView data) {
+  if (!can_send_stripe(subscriber, header.sequence, data.size())) return false;
   const Path& path = subscriber.path;
-  if (!network_.can_send(get_stripe_wire_size(settings_, header.sequence, data.size(),
-                                              path.get_wire_overhead(), path.datagram_limit))) {
-    return false;
-  }
   header.session_id = subscriber.session_id;
   send_stripe(network_, path.address, subscriber.key, settings_, header, data, path.datagram_limit);
   return true;
+}
+
+bool Forwarder::can_send_stripe(const Subscriber& subscriber, SequenceNumber sequence,
+                                std::size_t stripe_size) const {
+  const Path& path = subscriber.path;
+  return network_.can_send(get_stripe_wire_size(settings_, sequence, stripe_size,
+                                                path.get_wire_overhead(), path.datagram_limit));
 }
 
 Duration Forwarder::get_backlog() const {

@@ -6,6 +6,7 @@
 
 #include "roles/fog/spare_upload.h"
 #include "roles/fog/subscriber_table.h"
+#include "roles/fog/substitute_queue.h"
 #include "transport/paced_network.h"
 
 namespace fogrelay::fog {
@@ -27,6 +28,9 @@ class Forwarder {
   // Queues the stripes that the subscriber has missed. Returns the first chunk up to the track's
   // latest one of which the node lacks a stripe, or an unset number.
   [[nodiscard]] SequenceNumber add_backfill(TimePoint now, const Backfill& backfill);
+  // Adds the stripes that the node must fetch from its edge to `fetch_requests`.
+  void add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
+                       std::vector<SubstituteRequest>& fetch_requests);
   // Sends what the upload limit allows.
   void send_stripes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
@@ -57,16 +61,20 @@ class Forwarder {
   };
   [[nodiscard]] const StoredStripe* find_stripe(TrackId track_id, SequenceNumber sequence,
                                                 std::uint8_t index) const;
+  // The stripe is of `track`, and costs `slot_share` of one of its chunk intervals.
   [[nodiscard]] bool charge_retransmission(TimePoint now, Subscriber& subscriber,
-                                           double slot_share = 1);
+                                           const FeedTrack& track, double slot_share = 1);
   // How long the queued stripes and retransmissions take to send.
   [[nodiscard]] Duration get_backlog() const;
   // Each returns false if the upload limit stopped it.
   [[nodiscard]] bool send_retransmissions();
+  [[nodiscard]] bool send_substitutes(TimePoint now, TimePoint max_chunk_time);
   [[nodiscard]] bool send_queued_stripes(TimePoint now);
   [[nodiscard]] bool send_to_subscribers(TimePoint now, StoredStripe& stripe);
   [[nodiscard]] bool send_to_subscriber(const Subscriber& subscriber, StripeHeader header,
                                         ByteView data);
+  [[nodiscard]] bool can_send_stripe(const Subscriber& subscriber, SequenceNumber sequence,
+                                     std::size_t stripe_size) const;
 
   const Settings& settings_;
   PacedNetwork& network_;
@@ -78,7 +86,8 @@ class Forwarder {
   std::size_t queued_size_ = 0;
   std::size_t stripe_size_ = 0;                  // Of the latest stripe.
   std::vector<Retransmission> retransmissions_;  // A heap, with the oldest chunk first.
-  TokenBucket spare_bucket_{0, 0};               // Fills at the rate of spare_upload_.
+  SubstituteQueue substitutes_;
+  TokenBucket spare_bucket_{0, 0};  // Fills at the rate of spare_upload_.
   SpareUpload spare_upload_;
   bool has_exceeded_budget_ = false;
   double drain_share_ = 0;

@@ -105,6 +105,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     change_track(now, subscriber, *update, find_start);
     return std::nullopt;
   }
+  substitutes_ = {index, update->substitute_requests};
   if (update->index_request) send_index_records(now, subscriber, *update->index_request);
   if (subscriber.state == SubscriberState::ending) {
     send_status(subscriber, SubscriptionState::ending, offer);
@@ -130,7 +131,8 @@ void SubscriberTable::change_track(TimePoint now, Subscriber& subscriber,
   Subscriber successor = subscriber;
   const std::uint64_t id = derive_subscription_id(successor.key);
   release_slot(now, subscriber);
-  successor.session_id = update.session_id;
+  successor.previous_track_id = successor.track_id;
+  successor.previous_session_id = std::exchange(successor.session_id, update.session_id);
   const FeedTrack* track = tracks_.find_track(update.ticket->track_id);
   if (track == nullptr || !track->is_live || successor.is_debt()) {
     receipts_.end_subscription(now, id);
@@ -257,6 +259,7 @@ void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id, Subscriber
   count_subscriber(subscriber, 1);
   set_secondary_count(now, index, update);
   if (update.start_sequence.is_set()) backfill_ = {index, update.start_sequence};
+  substitutes_ = {index, update.substitute_requests};
   send_status(*unused, SubscriptionState::accepted, receipts_.handle_update(now, id, update));
 }
 
@@ -382,7 +385,8 @@ void SubscriberTable::send_index_records(TimePoint now, Subscriber& subscriber,
                                   .first_sequence = subscriber.first_sequence,
                                   .session_id = subscriber.session_id,
                                   .index_records = tracks_.get_index_relay().find_records(request),
-                                  .secondary_limit = get_secondary_limit(subscriber)};
+                                  .secondary_limit = get_secondary_limit(subscriber),
+                                  .sends_substitutes = true};
   if (status.index_records.empty()) return;
   subscriber.index_reply_time = now;
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
@@ -396,6 +400,7 @@ void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionStat
   if (state == SubscriptionState::accepted) {
     status.first_sequence = subscriber.first_sequence;
     status.secondary_limit = get_secondary_limit(subscriber);
+    status.sends_substitutes = true;
   }
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
                            subscriber.key, subscriber.counter, encode_control_message(status));

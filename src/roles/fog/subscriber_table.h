@@ -31,6 +31,8 @@ struct Subscriber {
   std::uint8_t secondary_count = 0;
   std::uint8_t session_id = 0;
   TrackId track_id;
+  std::uint8_t previous_session_id = 0;  // These two are from before the last change of the track.
+  std::optional<TrackId> previous_track_id;
   std::uint32_t holder_id = 0;  // As in Ticket.
   Key128 key{};
   SequenceNumber first_sequence;
@@ -49,10 +51,14 @@ struct Subscriber {
     return request_flags[sequence.value % request_flags.size()];
   }
   [[nodiscard]] bool receives_stripe(std::uint8_t index) const {
-    for (std::uint32_t position = 0; position <= secondary_count; ++position) {
-      if (get_secondary_index(stripe_index, position) == index) return true;
-    }
-    return false;
+    return find_stripe_position(stripe_index, index, secondary_count).has_value();
+  }
+  // Returns the session id for a substitute stripe, or nullopt if the subscriber may not have it.
+  [[nodiscard]] std::optional<std::uint8_t> find_substitute_session(TrackId id,
+                                                                    std::uint8_t index) const {
+    if (!is_served() || !find_stripe_position(stripe_index, index)) return std::nullopt;
+    if (id == track_id) return session_id;
+    return id == previous_track_id ? std::optional{previous_session_id} : std::nullopt;
   }
   [[nodiscard]] bool is_debt() const {
     return state == SubscriberState::ending || state == SubscriberState::shed;
@@ -75,6 +81,11 @@ struct Backfill {
   std::uint32_t first_position = 0;  // As in get_secondary_index.
 };
 
+struct SubscriberSubstitutes {
+  std::size_t subscriber_index = 0;
+  std::vector<SubstituteRequest> requests;
+};
+
 // A subscriber that loses a needed slot is a debt, until it gets the slot back, confirms a
 // replacement, or stays silent beyond the grace period. Its debt also ends once the edges have
 // starved nobody for that long. The node refuses every player that was admitted after the start of
@@ -91,8 +102,9 @@ class SubscriberTable {
   [[nodiscard]] std::optional<RetransmitRequest> handle_update(TimePoint now, const Address& source,
                                                                ByteView datagram,
                                                                const StartFinder& find_start);
-  // Of the last call of handle_update.
+  // These two are of the last call of handle_update.
   [[nodiscard]] std::optional<Backfill> take_backfill() { return std::exchange(backfill_, {}); }
+  [[nodiscard]] SubscriberSubstitutes take_substitutes() { return std::exchange(substitutes_, {}); }
   // Asks needed subscribers beyond `max_load`, in slots, to find a replacement. The others keep
   // their slots, also beyond `slot_count`, which limits only redundancy and new subscribers. If
   // slots return, those that have found no replacement stay.
@@ -174,6 +186,7 @@ class SubscriberTable {
   std::deque<std::pair<TimePoint, std::uint64_t>> ended_ids_;  // Their tickets are spent.
   std::uint32_t slot_count_ = 0;
   std::optional<Backfill> backfill_;
+  SubscriberSubstitutes substitutes_;
   SlotUsage usage_{tracks_};
 };
 

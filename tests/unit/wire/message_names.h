@@ -51,6 +51,7 @@ BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
 BOOST_DESCRIBE_STRUCT(FeedExtension, (), (track_id, secondary_count, start_sequence))
+BOOST_DESCRIBE_STRUCT(SubstituteRequest, (), (track_id, stripe_index, first_sequence, chunk_mask))
 BOOST_DESCRIBE_STRUCT(TrackStatus, (), (track_id, latest_sequence, stripe_rate, chunk_interval))
 BOOST_DESCRIBE_STRUCT(AudienceReport, (),
                       (edge_rate, fog_rate, admitted_rate, playing_rate, lowered_rate,
@@ -65,7 +66,7 @@ BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_i
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
                       (send_time, stripe_indices, resume_sequence, missing_stripes, track_id,
                        site_list, slot_count, other_tracks, needed_count, unreported_count,
-                       index_requests, extensions, slot_track_id))
+                       index_requests, extensions, slot_track_id, substitute_requests))
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
@@ -112,11 +113,11 @@ BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
                        retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
                        receipt, is_unreported, index_request, needs_receipt_serial, start_sequence,
-                       secondary_count))
+                       secondary_count, substitute_requests))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
                       (state, challenge, first_sequence, session_id, receipt_offer, index_records,
-                       secondary_limit))
+                       secondary_limit, sends_substitutes))
 BOOST_DESCRIBE_STRUCT(ReceiptKey, (), (id, key))
 BOOST_DESCRIBE_STRUCT(Receipt, (), (key_id, serial, byte_count, match_tag, mac))
 BOOST_DESCRIBE_STRUCT(ReceiptOffer, (), (site_id, serial, proof, previous_byte_count))

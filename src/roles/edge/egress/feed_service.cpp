@@ -57,6 +57,9 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   resend_chunks(now, peer, feed, tracks);
   for (const FeedExtension& extension : update.extensions)
     send_backfill(now, peer, feed, extension);
+  if (update.substitute_requests.size() > max_substitute_request_count) return;
+  for (const SubstituteRequest& request : update.substitute_requests)
+    send_substitutes(now, peer, feed, request);
 }
 
 std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const {
@@ -258,6 +261,23 @@ void FeedService::send_backfill(TimePoint now, PeerIndex peer, Feed& feed,
        entry != chunks.end() && feed.repair_bucket.try_consume_tokens(now, 1); ++entry) {
     add_chunk(peer, feed, {extension.track_id, entry->first});
   }
+}
+
+void FeedService::send_substitutes(TimePoint now, PeerIndex peer, Feed& feed,
+                                   const SubstituteRequest& request) {
+  EdgeTrack* track = context_.tracks.find_track(request.track_id);
+  const auto has_substitute = [&](std::uint8_t primary_index) {
+    return find_stripe_position(primary_index, request.stripe_index) > 0;
+  };
+  if (track == nullptr || std::ranges::none_of(feed.stripe_indices, has_substitute)) return;
+  const double stripe_cost = 1 / static_cast<double>(feed.stripe_indices.size());
+  for_each_chunk(request, [&](SequenceNumber sequence) {
+    // As repairs, the stripes would be ordered by chunk, and each would take a send call.
+    if (track->store.find_chunk(sequence) != nullptr &&
+        feed.substitute_bucket.try_consume_tokens(now, stripe_cost)) {
+      context_.queue.add_feed(peer, {track->id, sequence}, {&request.stripe_index, 1}, false);
+    }
+  });
 }
 
 FeedService::Population FeedService::measure_population() const {

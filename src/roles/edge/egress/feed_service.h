@@ -46,8 +46,9 @@ class FeedService {
     Reservation supply;
     std::optional<Duration> send_time;
     TimePoint update_time;
-    TokenBucket repair_bucket{10, 64};   // In chunks.
-    std::ptrdiff_t rotation_offset = 0;  // Among the tracks that statuses list in turn.
+    TokenBucket repair_bucket{10, 64};       // In chunks.
+    TokenBucket substitute_bucket{10, 192};  // In chunks.
+    std::ptrdiff_t rotation_offset = 0;      // Among the tracks that statuses list in turn.
   };
 
   // The tracks of `update` that the edge carries, each once.
@@ -59,6 +60,8 @@ class FeedService {
   // Queues the stripes of `chunk_id` that `feed` has reserved.
   void add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id);
   void send_backfill(TimePoint now, PeerIndex peer, Feed& feed, const FeedExtension& extension);
+  void send_substitutes(TimePoint now, PeerIndex peer, Feed& feed,
+                        const SubstituteRequest& request);
   [[nodiscard]] FeedStatus make_status(TimePoint now, const FeedUpdate& update, Feed& feed,
                                        bool has_room) const;
   void select_listed_tracks(const FeedUpdate& update, Feed& feed, FeedStatus& status) const;

@@ -90,6 +90,7 @@ std::optional<Stripe> Timeline::handle_edge_stripe(TimePoint now, EdgeConnection
 void Timeline::handle_retired_stripe(TimePoint now, const StripePacket& packet) {
   const auto received = fog_.get_retired_sources().receive_packet(now, packet);
   if (!received) return;
+  fog_.record_retired_stripe(now, *received);
   const StripeHeader& header = received->stripe.header;
   if (header.track_id != get_stream().get_track_id())
     add_left_stripe(now, received->stripe, received->node_id);

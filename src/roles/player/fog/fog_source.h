@@ -3,6 +3,7 @@
 
 #include "roles/player/chunks/shared_chunk.h"
 #include "roles/player/fog/receipt_counter.h"
+#include "roles/player/fog/substitute_state.h"
 #include "roles/player/repair/arrival_tracker.h"
 #include "transport/subscription_packet.h"
 
@@ -26,15 +27,6 @@ enum class Replacement : std::uint8_t {
   required,
 };
 
-// As in get_secondary_index. A node may send a secondary stripe that its player has just released.
-[[nodiscard]] inline std::optional<std::uint32_t> find_stripe_position(std::uint8_t primary_index,
-                                                                       std::uint8_t stripe_index) {
-  for (std::uint32_t position = 0; position <= max_secondary_count; ++position) {
-    if (get_secondary_index(primary_index, position) == stripe_index) return position;
-  }
-  return std::nullopt;
-}
-
 struct FogSource {
   SourceState state = SourceState::connecting;
   std::uint8_t session_id = 0;
@@ -57,7 +49,8 @@ struct FogSource {
   SequenceNumber start_sequence;  // As in SubscriptionUpdate.
   std::uint8_t secondary_count = 0;
   std::uint8_t secondary_limit = max_secondary_count;  // Of the node.
-  TimePoint secondary_time;          // When the last of them was requested, or last arrived.
+  TimePoint secondary_time;  // When the last of them was requested, or last arrived.
+  SubstituteState substitutes;
   SequenceNumber handover_sequence;  // Its replacement supplies only later chunks.
   StripeHeader last_header;
   TimePoint arrival_time = infinite_past;  // Of last_header.
@@ -79,6 +72,7 @@ struct FogSource {
     update.session_id = session_id;
     update.is_revocable = grant.is_revocable;
     update.secondary_count = secondary_count;
+    update.substitute_requests = std::exchange(substitutes.unsent_requests, {});
     update.receipt = receipts.take_due_receipt(now, update.is_leaving);
     update.needs_receipt_serial = receipts.needs_serial();
     send_subscription_packet(network, grant.address, PacketType::subscription_update, grant.key,

@@ -33,6 +33,7 @@ constexpr std::size_t onset_stripe_count = 28;
 FogSources::FogSources(const Settings& settings, Network& network, Random& random,
                        const StreamInfo& stream, ChunkAssembler& assembler)
     : hold_duration_(get_hold_duration(settings)),
+      playout_deadline_(settings.playout_deadline),
       network_(network),
       random_(random),
       receipt_signer_{.min_interval = settings.report_interval / 2},
@@ -76,6 +77,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   const auto id = std::ranges::find(session_ids_, packet.header.session_id);
   if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
+  // A node may send a secondary stripe that the player has just released.
   const auto position =
       find_stripe_position(source.grant.ticket.stripe_index, packet.header.stripe_index);
   if (!position) return;
@@ -87,6 +89,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
   source.receipts.add_bytes(static_cast<std::uint32_t>(stripe->data.size()));
   if (*position > 0) {
+    source.substitutes.record_arrival(now, stripe->header);
     if (*position == source.secondary_count) source.secondary_time = now;
     return;
   }
@@ -105,6 +108,18 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   source.tracker.add_arrival(now, stripe->header, reference_time, stream_->get_chunk_interval());
   if (source.grant.replaced_node_id) end_replaced_source(source);
   if (source.state != SourceState::live) set_state(now, source, SourceState::live);
+}
+
+void FogSources::record_retired_stripe(TimePoint now, const RetiredStripe& retired) {
+  for (FogSource& source : sources_) {
+    if (source.grant.node_id != retired.node_id ||
+        !source.substitutes.record_arrival(now, retired.stripe.header)) {
+      continue;
+    }
+    source.byte_count += static_cast<std::uint32_t>(retired.stripe.data.size());
+    source.receipts.add_bytes(static_cast<std::uint32_t>(retired.stripe.data.size()));
+    return;
+  }
 }
 
 // A node may retransmit a chunk of an earlier epoch, and may have missed a new epoch's long
@@ -155,6 +170,7 @@ void FogSources::handle_status(TimePoint now, std::size_t index, const Subscript
     case SubscriptionState::accepted:
       source.has_answered = true;
       source.secondary_limit = status.secondary_limit;
+      source.substitutes.is_supported = status.sends_substitutes;
       if (std::exchange(source.is_handed_over, false)) source.replacement = Replacement::none;
       if (source.state != SourceState::connecting) break;
       source.rtt = now - source.update_time;
@@ -238,6 +254,7 @@ std::vector<FogSource*> FogSources::update_secondary_stripes(TimePoint now) {
 
 bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete) {
   const Duration chunk_interval = stream_->get_chunk_interval();
+  source.substitutes.remove_expired(now - playout_deadline_);
   if (source.state == SourceState::live) {
     const std::uint64_t missed_count = checked_due_count_ - source.due_count;
     const TimePoint first_miss_time = source.first_miss_time.value_or(now);
@@ -376,6 +393,7 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
     }
     start_session({.receipts = std::exchange(source.receipts, {}),
                    .start_sequence = start_sequence,
+                   .substitutes = {.is_supported = source.substitutes.is_supported},
                    .state_time = now,
                    .grant = source.grant,
                    .ticket_address = source.ticket_address,
@@ -429,6 +447,9 @@ void FogSources::add_expected(TimePoint now, ChunkRepair& repair, TimePoint dead
 void FogSources::send_retransmit_requests(TimePoint now) {
   for (const auto& [source, update] : retransmit_batch_) send_update(now, *source, update);
   retransmit_batch_.clear();
+  for (FogSource& source : sources_) {
+    if (!source.substitutes.unsent_requests.empty()) send_update(now, source);
+  }
 }
 
 void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {

@@ -7,6 +7,7 @@
 #include "roles/player/fog/fog_history.h"
 #include "roles/player/fog/fog_repair.h"
 #include "roles/player/fog/retired_sources.h"
+#include "roles/player/fog/substitute_stripes.h"
 
 namespace fogrelay::player {
 
@@ -62,12 +63,18 @@ class FogSources {
   void request_retransmissions(TimePoint now, ChunkRepair& repair) {
     plan_retransmissions(now, sources_, repair, retransmit_batch_);
   }
-  // Sends what request_retransmissions has collected.
+  void request_substitutes(TimePoint now, ChunkRepair& repair, const SubstituteRepair& substitute) {
+    plan_substitutes(now, sources_, repair, substitute);
+  }
+  // Call for each stripe of a retired source.
+  void record_retired_stripe(TimePoint now, const RetiredStripe& retired);
+  // Sends what request_retransmissions and request_substitutes have collected.
   void send_retransmit_requests(TimePoint now);
   // The omissions that nodes have announced since the last call.
   [[nodiscard]] std::uint32_t take_omitted_count() { return std::exchange(omitted_count_, 0); }
 
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
+  [[nodiscard]] bool offers_substitutes() const { return has_substitute_sources(sources_); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
   // The node of the source that last ceased to be live and healthy.
   [[nodiscard]] std::uint64_t get_lost_node_id() const { return lost_node_id_; }
@@ -107,6 +114,7 @@ class FogSources {
   std::vector<FogSource*> update_secondary_stripes(TimePoint now);
 
   Duration hold_duration_;
+  Duration playout_deadline_;
   Network& network_;
   Random& random_;
   ReceiptSigner receipt_signer_;

@@ -65,9 +65,10 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
   if (!offer.is_usable) return has_timed_out ? decline : wait;
   if (!offer.has_stopped) {
     const SwitchReason reason = get_switch_reason(state, limit, offer.target_rate);
-    // The present sources would not deliver the rest.
+    // The present sources would not deliver the rest, or have the upload for it only after the
+    // switch.
     if (reason == SwitchReason::slow_downlink ||
-        (reason == SwitchReason::shortage && !state.is_short))
+        (reason == SwitchReason::shortage && (!state.is_short || state.has_substitutes)))
       return take;
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate

@@ -15,6 +15,7 @@ struct RenditionState {
   bool is_starved = false;
   bool is_short = false;  // Edges refuse what the player lacks, but its sources may yet return.
   bool is_raise_recent = false;  // The raise itself may have overloaded the sources.
+  bool has_substitutes = false;  // Its fog nodes can complete a track after a switch.
   bool is_stable = true;         // The current track has released a chunk.
   Duration playback_delay{};
   Duration rtt{};

@@ -44,6 +44,8 @@ class RepairScheduler {
   // Adds the stripes of a due chunk that will leave their sources' backlogs before the deadline.
   // Returns false if there is none.
   bool add_scheduled_stripes(TimePoint now, ChunkRepair& repair) const;
+  // For the previous track, and for the oldest chunks of the current one in a request surge.
+  void request_substitutes(TimePoint now, ChunkRepair& repair);
   void remove_timed_out(TimePoint now, PendingChunk& chunk);
   // Plans a request for the stripes that `expected` lacks.
   void plan_request(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
