@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from cluster import wait_for_log
 from flv_streams import FLV_HEADER, read_flv_frames
 from media_streams import (
     FFMPEG,
@@ -120,9 +121,11 @@ def test_srt_loses_nothing_at_the_highest_latency(pool, start_cluster, tmp_path)
     assert get_origin_metric(cluster, "ingest_continuity_errors_total") == 0
 
 
-@pytest.mark.parametrize("loses_disk", [False, True])
+@pytest.mark.parametrize(
+    ("loses_disk", "restarts_edge"), [(False, False), (True, False), (True, True)]
+)
 def test_origin_that_restarts_during_an_outage_keeps_its_program(
-    start_cluster, tmp_path, loses_disk
+    start_cluster, tmp_path, loses_disk, restarts_edge
 ):
     source_paths = [encode_stream(tmp_path / f"{width}.ts", width=width) for width in (320, 256)]
     path = tmp_path / "multiplex.ts"
@@ -151,8 +154,11 @@ def test_origin_that_restarts_during_an_outage_keeps_its_program(
     (origin,) = cluster.get_members("origin")
     if loses_disk:
         encoder.send_frames(list_frames()[25:50])  # The edge polls ten times in that second.
+        wait_until(lambda: list(cluster.directory.rglob("input-programs.json")), "the edge's copy")
         cluster.kill_member(origin)
         shutil.rmtree(next(cluster.directory.rglob("input_program_0")).parent)
+        if restarts_edge:
+            wait_for_log(Operator(cluster).restart_server(*cluster.get_members("edge")), "listens")
         cluster.restart_member(origin)
     else:
         Operator(cluster).restart_server(origin)

@@ -18,6 +18,7 @@
 #include "apps/server/mixed_ingest.h"
 #include "apps/server/origin_watcher.h"
 #include "apps/server/prefix_watcher.h"
+#include "apps/server/program_choice_file.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
 #include "apps/server/track_ids.h"
@@ -334,6 +335,7 @@ void run_edge(EdgeFile file, const std::filesystem::path& config_path) {
   ViewerService viewers{file, host.get_loop()};
   persist_stream_names(file.config, file.host.state_directory / "default-stream");
   persist_stream_index(file.config, file.host.state_directory);
+  persist_program_choices(file.config, file.host.state_directory / "input-programs.json");
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   file.config.get_input_delay = [&host] { return host.get_loop().get_backlog_duration(); };

@@ -52,6 +52,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.index = &follower_.get_index();
     context_.config.get_committed_match = std::bind_front(&StreamIndex::get_match, context_.index);
     follower_.restore_index(std::move(context_.config.index), context_.config.save_record);
+    follower_.restore_program_choices(context_.config.program_choices,
+                                      context_.config.save_program_choices);
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {

@@ -8,6 +8,7 @@
 
 #include "base/input_decoder.h"
 #include "base/node.h"
+#include "roles/edge/stream/program_choice.h"
 #include "transport/datagram_deferrer.h"
 #include "wire/cluster.h"
 #include "wire/messages.h"
@@ -44,8 +45,10 @@ struct EdgeConfig : ServerConfig {
   // until an origin sends a catalog.
   std::vector<std::string> stream_names;
   std::function<void(const std::vector<std::string>& names)> save_stream_names;  // Optional.
-  StreamIndex index;          // Of the previous process.
-  RecordHandler save_record;  // For each new record of the index. Optional.
+  StreamIndex index;                          // Of the previous process.
+  RecordHandler save_record;                  // For each new record of the index. Optional.
+  ProgramChoices program_choices;             // Of the previous process.
+  ProgramChoiceHandler save_program_choices;  // Optional.
   // At most how long the datagram that is being handled has waited in the driver's input queue.
   std::function<Duration()> get_input_delay = [] { return Duration{}; };
   DatagramDeferrer defer_datagram;  // Optional; see ChannelServer.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::edge {
 namespace {
 
@@ -114,9 +116,11 @@ void OriginFollower::send_polls(TimePoint now) {
                       .index_requests = {index_.make_request(
                           track_id, requests_all ? SequenceNumber{} : live_position)}};
       poll.publication_mac = proof.mac;
-      poll.input_programs = track.input_programs;
-      poll.input_stream_name = track.input_stream_name;
-      poll.input_mean_rate = track.input_mean_rate;
+      if (const ProgramChoice* choice = find_value(program_choices_, track_id)) {
+        poll.input_programs = choice->program_numbers;
+        poll.input_stream_name = choice->stream_name;
+        poll.input_mean_rate = choice->mean_rate;
+      }
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
     }
@@ -143,10 +147,9 @@ void OriginFollower::record_input_programs(const OriginStatus& status) {
   const CatalogStream* stream = find_stream_of_track(catalog, status.track_id);
   const CatalogTrack* rendition = find_track(catalog, status.track_id);
   if (stream == nullptr || rendition == nullptr) return;
-  Track& track = tracks_.at(status.track_id);
-  track.input_programs = status.input_programs;
-  track.input_stream_name = stream->name;
-  track.input_mean_rate = rendition->mean_rate;
+  const ProgramChoice choice{status.input_programs, stream->name, rendition->mean_rate};
+  if (std::exchange(program_choices_[status.track_id], choice) != choice && save_program_choices_)
+    save_program_choices_(program_choices_);
 }
 
 void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {

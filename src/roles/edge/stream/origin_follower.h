@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "roles/edge/stream/program_choice.h"
 #include "transport/origin_client.h"
 #include "wire/catalog.h"
 #include "wire/stream_index.h"
@@ -43,6 +44,12 @@ class OriginFollower final : private OriginClientListener {
     index_ = std::move(index);
     save_record_ = std::move(save_record);
   }
+  // `choices` are those of a previous process. `save_choices` gets all of them after each change.
+  void restore_program_choices(ProgramChoices choices, ProgramChoiceHandler save_choices = {}) {
+    program_choices_ = std::move(choices);
+    save_program_choices_ = std::move(save_choices);
+  }
+  [[nodiscard]] const ProgramChoices& get_program_choices() const { return program_choices_; }
   void replace_origins(const std::vector<Address>& origins) { client_.replace_origins(origins); }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
@@ -79,10 +86,6 @@ class OriginFollower final : private OriginClientListener {
     Duration latest_age{};
     std::set<SequenceNumber> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
-    // These three are for an origin that loses its disk. See OriginPoll.
-    std::vector<std::uint16_t> input_programs;
-    std::string input_stream_name;
-    Bitrate input_mean_rate;
   };
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override;
@@ -106,6 +109,8 @@ class OriginFollower final : private OriginClientListener {
   OriginClient client_;
   StreamIndex index_;
   RecordHandler save_record_;
+  ProgramChoices program_choices_;
+  ProgramChoiceHandler save_program_choices_;
   TimePoint poll_time_;
   TimePoint paging_time_ = infinite_future;
   TrackId paging_cursor_;

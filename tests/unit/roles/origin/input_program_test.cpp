@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -51,10 +50,9 @@ TEST_F(LostProgramTest, LoneOriginWithItsDiskIgnoresTheEdges) {
   EXPECT_THAT(restart_origin(fakes::DiskState::kept), testing::IsEmpty());
 }
 
-TEST_F(LostProgramTest, OpenBugLoneOriginLearnsItsProgramFromARestartedEdge) {
+TEST_F(LostProgramTest, LoneOriginLearnsItsProgramFromARestartedEdge) {
   cluster_.restart_edge(0);
-  const std::vector<std::uint16_t> numbers = restart_origin(fakes::DiskState::empty);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(numbers, testing::ElementsAre(5)), "numbers");
+  EXPECT_THAT(restart_origin(fakes::DiskState::empty), testing::ElementsAre(5));
 }
 
 TEST_F(LostProgramTest, LoneOriginIgnoresTheProgramOfAnotherStreamWithTheSameTrackId) {

@@ -160,8 +160,10 @@ void TestCluster::start_node(std::size_t index) {
 void TestCluster::restart_edge(std::size_t edge_index) {
   TestHost& host = get_edge(edge_index);
   StreamIndex index = host.follower->get_index();
+  edge::ProgramChoices choices = host.follower->get_program_choices();
   start_node(host.index);
   host.follower->restore_index(std::move(index));
+  host.follower->restore_program_choices(std::move(choices));
 }
 
 void TestCluster::kill_origin(std::size_t index, fakes::DiskState state) {

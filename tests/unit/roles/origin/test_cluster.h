@@ -126,7 +126,7 @@ class TestCluster final : public OriginObserver {
   void run_for(Duration duration);
   void schedule_event(Duration delay, std::function<void()> event);
   void start_node(std::size_t index);
-  // Unlike start_node, it keeps the stream index, which an edge has on disk.
+  // Unlike start_node, it keeps the stream index and the choice of programs, which are on disk.
   void restart_edge(std::size_t edge_index);
   void kill_origin(std::size_t index, fakes::DiskState state);
   void set_paused(std::size_t index, bool is_paused);
