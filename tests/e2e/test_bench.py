@@ -431,6 +431,7 @@ def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     assert_promises_kept(exit_code, report)
     assert report["players"]["carried"] == 20
     harness = report["harness"]
+    assert (harness["players_sharing_signature_checks"] > 0) == ("--time-dilation" in routing)
     assert 0 < harness["socket_bytes_sent_across_hosts"] < harness["socket_bytes_sent"]
     names = [row["thread"] for row in report["hosts"]["totals"][1]["threads"]]
     assert names == ["edge-1", "scheduler-1", "swarm-0", *(["gateway"] if routing else [])]

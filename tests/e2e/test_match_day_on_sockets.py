@@ -1,10 +1,13 @@
-"""A short match day in real time, with as many players for each thread as at its full size."""
+"""A short match day in real time, with as many players for each thread as at its full size.
+
+As there, the players of a thread share signature checks.
+"""
 
 import re
 
 import pytest
 from processes import REPOSITORY
-from strict_limits import check_limit_with_open_bug
+from strict_limits import check_strict_limit
 from test_bench import run_bench
 
 THREAD_COUNT = 3  # One of them runs the fog nodes.
@@ -31,8 +34,9 @@ def test_match_day_is_valid_on_sockets_at_the_full_load_per_thread(tmp_path):
     exit_code, report = run_bench(tmp_path, write_short_scenario(tmp_path / "short.toml"), *options)
     assert report["players"]["offered"] == pytest.approx(player_count, rel=0.05)
     assert report["players"]["admitted"] > player_count / 2
+    assert report["harness"]["players_sharing_signature_checks"] >= report["players"]["offered"]
     assert [report["violations"][name] for name in ("integrity", "order", "hop_count")] == [0, 0, 0]
-    check_limit_with_open_bug(
+    check_strict_limit(
         exit_code == 0 and report["players"]["carried"] >= 0.98 * player_count,
         report.get("invalid_reason") or f"{report['players']}, {report['violations']}",
     )

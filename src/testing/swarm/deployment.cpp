@@ -12,30 +12,36 @@
 namespace fogrelay::swarm {
 namespace {
 
-// A thread of players is then less than half busy, so that it absorbs a bitrate peak or a stall.
+// A thread of players is then at most 60% busy, so that it absorbs a bitrate peak or a stall.
 constexpr double stream_mbps_per_thread = 330;
+// For a thread of players in real time. The default thread count stays below it if cores suffice.
+constexpr double max_unshared_stream_mbps = 500;
 constexpr double max_host_share = 1.2;  // Of the mean number of homes per host.
 constexpr double fog_thread_share = 0.22;
 constexpr double scaled_fog_thread_share = 0.34;  // Renewals do not slow down with the bitrate.
+
+double get_stream_mbps(const harness::RunPlan& plan) {
+  if (!plan.options.has_payloads) return 0;
+  return static_cast<double>(plan.world.get_nodes(Role::player).size()) *
+         plan.get_scenario().stream.bitrate_kbps / 1000;
+}
 
 std::uint32_t choose_thread_count(const harness::RunPlan& plan, HostIndex host_count) {
   if (plan.options.thread_count != 0) return plan.options.thread_count;
   if (host_count > 1) {
     throw std::invalid_argument("--hosts needs --threads, with the same value on every host");
   }
-  const double stream_mbps = !plan.options.has_payloads
-                                 ? 0
-                                 : static_cast<double>(plan.world.get_nodes(Role::player).size()) *
-                                       plan.get_scenario().stream.bitrate_kbps / 1000;
-  const double load =
-      std::max(stream_mbps / stream_mbps_per_thread, plan.world.get_node_count() / 2500.0) /
-      plan.options.time_dilation;
+  const double load = std::max(get_stream_mbps(plan) / stream_mbps_per_thread,
+                               plan.world.get_node_count() / 2500.0) /
+                      plan.options.time_dilation;
   return static_cast<std::uint32_t>(std::clamp(
       std::ceil(load), 1.0, std::ceil(0.9 * static_cast<double>(harness::get_core_count()))));
 }
 
+// `site` is an entry of the site list. A large site has several, whose edges would overload the
+// gateway of a single host.
 HostIndex get_site_host(const harness::World& world, std::uint64_t site, HostIndex host_count) {
-  return static_cast<HostIndex>(site * host_count / world.get_scenario().edges.site_count);
+  return static_cast<HostIndex>(site * host_count / world.get_nodes(Role::edge).size());
 }
 
 // Returns the host of each home, by node: that of its site, unless that would overload a host. It
@@ -85,17 +91,13 @@ Deployment::Deployment(const harness::RunPlan& plan, SocketsOptions sockets_opti
                                             options.host_index, host_count));
   }
   const std::uint32_t thread_count = choose_thread_count(plan, host_count);
-  const auto get_pool_host = [&](std::uint64_t site) {
-    return get_site_host(world, site, host_count);
-  };
 
   for (harness::NodeIndex node = 0; node < server_count; ++node) {
-    const harness::NodeSpec& spec = world.get_node(node);
     placement.place_node(node, node);
-    shard_hosts.push_back(spec.role == Role::origin
+    const HostIndex host = get_site_host(world, world.get_role_index(node), host_count);
+    shard_hosts.push_back(world.get_node(node).role == Role::origin
                               ? 0
-                              : (get_pool_host(spec.site) + options.server_host_offset) %
-                                    host_count);
+                              : (host + options.server_host_offset) % host_count);
   }
   for (HostIndex host = 0; host < host_count; ++host) {
     shard_hosts.insert(shard_hosts.end(), thread_count, host);
@@ -115,6 +117,9 @@ Deployment::Deployment(const harness::RunPlan& plan, SocketsOptions sockets_opti
       static_cast<std::uint32_t>(world.get_nodes(Role::fog).empty() || thread_count == 2
                                      ? 0
                                      : std::lround(thread_count * fog_share));
+  shares_signature_checks = plan.options.time_dilation == 1 &&
+                            get_stream_mbps(plan) > max_unshared_stream_mbps * host_count *
+                                                        (thread_count - fog_thread_count);
   const bool has_local_traffic =
       plan.options.has_payloads && plan.cluster->settings.pool_policy == PoolPolicy::local;
   const std::vector<HostIndex> balanced_hosts =
@@ -124,7 +129,8 @@ Deployment::Deployment(const harness::RunPlan& plan, SocketsOptions sockets_opti
     const HostIndex host =
         has_local_traffic ? balanced_hosts[node]
         : host_count > 1 && has_pool_per_host
-            ? get_pool_host(harness::predict_first_site(plan, node, busiest_service))
+            ? get_site_host(world, harness::predict_first_site(plan, node, busiest_service),
+                            host_count)
             : node % host_count;
     const std::uint32_t rank = home_counts[host]++;
     const std::uint32_t thread = world.get_node(node).role == Role::fog && fog_thread_count > 0

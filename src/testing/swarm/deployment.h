@@ -49,6 +49,8 @@ class Deployment {
   SocketsOptions options;
   harness::ShardIndex server_count;
   harness::Placement placement;
+  // True if the threads are too few for a signature check in each player; see harness::ShardSetup.
+  bool shares_signature_checks = false;
   std::vector<HostIndex> shard_hosts;
   std::vector<Address> shard_addresses;  // On one machine the ports are 0: the kernel picks them.
 };

@@ -102,7 +102,8 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
        .progress = host.progress[index],
        .origin_ledger = host.origin_ledger[0],
        .max_batch_duration =
-           host.deployment.is_distributed() && !is_dilated ? 0ms : max_batch_duration});
+           host.deployment.is_distributed() && !is_dilated ? 0ms : max_batch_duration,
+       .shares_signature_checks = host.deployment.shares_signature_checks});
   const RunClock clock = host.wait_for_launch(index, tunnel.get_socket().get_port());
   tunnel.set_addresses(host.get_shard_addresses());
 

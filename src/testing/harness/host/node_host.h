@@ -29,6 +29,7 @@ struct HostServices {
   std::array<LinkCounters, role_count> link_counters{};
   // No role is given an earlier time. A shard that follows the real clock raises it.
   TimePoint earliest_time;
+  bool shares_signature_checks = false;  // As in ShardSetup.
 };
 
 class NodeHost final : private Network, private PlayerOutput {

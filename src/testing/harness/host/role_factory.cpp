@@ -192,9 +192,10 @@ player::PlayerConfig create_player_config(const RunPlan& plan, Incarnation incar
   return config;
 }
 
-player::PlayerHooks create_player_hooks(const RunPlan& plan) {
+player::PlayerHooks create_player_hooks(const RunPlan& plan, bool shares_signature_checks) {
   player::PlayerHooks hooks;
-  if (plan.options.mode == RunMode::sim) hooks.verify_chunk = verify_chunk_once;
+  if (plan.options.mode == RunMode::sim || shares_signature_checks)
+    hooks.verify_chunk = verify_chunk_once;
   // The other players still test the decoder with their own combinations of stripes.
   constexpr std::uint32_t unshared_player_interval = 64;
   thread_local std::uint32_t player_count = 0;

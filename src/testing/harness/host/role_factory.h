@@ -38,6 +38,7 @@ struct Incarnation {
 [[nodiscard]] fog::FogConfig create_fog_config(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] player::PlayerConfig create_player_config(const RunPlan& plan,
                                                         Incarnation incarnation);
-[[nodiscard]] player::PlayerHooks create_player_hooks(const RunPlan& plan);
+[[nodiscard]] player::PlayerHooks create_player_hooks(const RunPlan& plan,
+                                                      bool shares_signature_checks);
 
 }  // namespace fogrelay::harness

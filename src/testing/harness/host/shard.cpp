@@ -70,6 +70,7 @@ Shard::Shard(const RunPlan& plan, const Placement& placement, ShardSetup setup)
       services_{plan, setup.carrier, recorder_, result_},
       calendar_(setup.step),
       next_sample_time_(plan.options.warm_up % 1s) {
+  services_.shares_signature_checks = setup.shares_signature_checks;
   if (!setup.origin_backends.empty()) {
     services_.origins =
         &origins_.emplace(plan, recorder_, setup.origin_ledger, std::move(setup.origin_backends));

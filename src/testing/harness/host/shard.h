@@ -32,6 +32,9 @@ struct ShardSetup {
   // run a player ahead by that delay, up to this limit, and give it a batch of events while its
   // state is in the cache. Each event keeps its time.
   Duration max_batch_duration{};
+  // A player omits the signature check of a chunk that equals one which the thread has verified.
+  // The simulator's players always do.
+  bool shares_signature_checks = false;
 };
 
 class Shard {

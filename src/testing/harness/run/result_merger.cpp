@@ -110,6 +110,8 @@ checker::Report ResultMerger::build_report() {
   if (plan_.options.mode == RunMode::sockets) {
     document["time_dilation"] = plan_.options.time_dilation;
     document["hosts"] = describe_hosts(std::move(total_.threads), total_.clock_holds);
+    if (const double count = total_.counters[std::string{shared_signature_checks_key}]; count > 0)
+      report.summary += fmt::format("  harness  {:.0f} players shared signature checks\n", count);
   }
   document["settings"] = plan_.options.setting_assignments;
   document["fog_quality"] = describe_fog_quality(plan_, total_);

@@ -43,6 +43,9 @@ struct ThreadTimes {
 // the clock waited for that thread.
 using ClockHolds = std::map<std::tuple<std::uint32_t, std::uint32_t, std::size_t>, double>;
 
+// In ShardResult::counters. Sockets mode only: starts of players that use others' signature checks.
+inline constexpr std::string_view shared_signature_checks_key = "players_sharing_signature_checks";
+
 struct ShardResult {
   Bytes record;  // From check::Recorder::finish_record.
   std::uint64_t plan_fingerprint = 0;
