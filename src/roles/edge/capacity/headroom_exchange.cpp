@@ -1,6 +1,7 @@
 #include "roles/edge/capacity/headroom_exchange.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "wire/stripe_packet.h"
 
@@ -21,6 +22,8 @@ constexpr Duration saturated_queue_delay = 40ms;
 // The burst of each chunk delays some reports on a slow link, even at half of its capacity.
 constexpr int min_lasting_delay_count = 4;
 
+double get_weight(const Site& site) { return site.edge_weight.value_or(default_server_weight); }
+
 double get_headroom(const HeadroomReport& report) {
   return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
 }
@@ -38,12 +41,18 @@ HeadroomExchange::HeadroomExchange(const NodeConfig& config, std::uint32_t site_
 void HeadroomExchange::set_sites(const ClusterInfo& cluster) {
   const auto is_other = [&](const Site& site) { return site.id != site_id_; };
   other_site_ids_.clear();
-  for (const Site& site : cluster.sites) {
-    if (is_other(site)) other_site_ids_.push_back(site.id);
+  double other_weight = 0;
+  for (const Site& site : std::views::filter(cluster.sites, is_other)) {
+    other_site_ids_.push_back(site.id);
+    other_weight += get_weight(site);
   }
   std::vector<Site> sites =
       rank_sites(cluster, SiteService::edge, site_id_, std::nullopt, max_neighbor_count + 1);
   std::erase_if(sites, std::not_fn(is_other));
+  // Clients and neighbors are both chosen by weight, so the neighbors are larger than the mean.
+  double neighbor_weight = 0;
+  for (const Site& site : sites) neighbor_weight += get_weight(site);
+  sample_ratio_ = other_weight / std::max(1.0, neighbor_weight);
   neighbors_.set_peers(std::move(sites));
   other_peers_.set_peers({});
 }
@@ -159,8 +168,7 @@ double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_valu
     if (now - neighbor.report_time > report_lifetime) continue;
     sum += get_value(neighbor.report);
   }
-  return sum * static_cast<double>(other_site_ids_.size()) /
-         static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
+  return sum * sample_ratio_;
 }
 
 RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {

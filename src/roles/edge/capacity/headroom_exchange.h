@@ -74,6 +74,7 @@ class HeadroomExchange {
   PeerSet<Neighbor> neighbors_;
   PeerSet<PeerConnection> other_peers_;  // The latest of send_message that are no neighbors.
   std::vector<std::uint32_t> other_site_ids_;
+  double sample_ratio_ = 0;  // The weight of all other edges over that of the neighbors.
   double reported_surplus_ = 0;
 };
 

@@ -52,11 +52,11 @@ struct EdgeSession {
   // The session has moved to TCP. Repairs that UDP lost may have emptied repair_bucket.
   bool may_overdraw_repairs = false;
   JoinClass join_class{};
-  bool is_home = false;  // These seven are as in the last PlayerUpdate.
+  std::uint8_t source_count = 0;  // The needed fog stripes that a switch would keep.
+  bool is_home = false;           // These six are as in the last PlayerUpdate.
   bool is_first_join = false;
   bool is_downlink_slow = false;
   bool needs_start = false;
-  std::uint8_t secondary_stripe_count = 0;
   std::uint32_t fog_stripe_count = 0;
   std::uint32_t other_direct_count = 0;
   StripeMask direct_mask = 0;

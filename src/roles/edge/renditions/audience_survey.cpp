@@ -82,11 +82,9 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
 
     const Usage& usage = session.supply.get_usage();
     const std::uint32_t direct_count = usage.stripe_counts.direct;
-    const std::uint32_t source_count =
-        std::min(data_stripe_count, session.fog_stripe_count - session.secondary_stripe_count);
     // The searches that have failed in a fault do not predict a return on a complete set of nodes.
     const bool is_returning =
-        source_count == data_stripe_count && session.track->mean_rate < admitted_rate;
+        session.source_count == data_stripe_count && session.track->mean_rate < admitted_rate;
     const double class_share =
         join_classes.is_expensive(session.join_class) && !is_returning ? 1 : fog_edge_share;
     const double edge_share = std::max(class_share, 1.0 * direct_count / data_stripe_count);
@@ -111,7 +109,7 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
                    .switch_time = session.switch_time,
                    .edge_share = edge_share,
                    .direct_count = direct_count,
-                   .source_count = source_count},
+                   .source_count = session.source_count},
                   survey);
   }
   for (std::vector<SwitchCandidate>* list : {&survey.lowered, &survey.raisable, &survey.raised}) {

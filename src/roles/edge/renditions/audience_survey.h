@@ -14,8 +14,7 @@ struct SwitchCandidate {
   std::size_t bound_index = 0;  // It goes no further.
   double edge_share = 0;        // The part of a change of its rate that falls on the edge.
   std::uint32_t direct_count = 0;
-  std::uint32_t source_count =
-      0;  // The data stripes that it would keep from fog nodes in a switch.
+  std::uint32_t source_count = 0;  // As in EdgeSession.
   std::vector<TrackId> excluded_track_ids;
 
   // Of the renditions from the next one to the bound, the aligned one nearest to `level`. Returns

@@ -10,9 +10,10 @@ namespace {
 
 constexpr Duration growth_window = 3s;
 constexpr Duration max_restore_wait = 6s;
-constexpr Duration max_covered_wait = 3s;   // After it, the ledger has overestimated the supply.
-constexpr Duration raise_pause = 4s;        // After get_routine_count revocations.
-constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
+constexpr Duration max_covered_wait = 3s;     // After it, the ledger has overestimated the supply.
+constexpr Duration raise_pause = 4s;          // After get_routine_count revocations.
+constexpr Duration shortage_duration = 3s;    // Longer than a player's renewal interval.
+constexpr Duration node_start_duration = 2s;  // From its first feed until players have found it.
 constexpr Duration cut_onset_duration = 3s;
 // The other edges spend the same budget, and their reports lag.
 constexpr double raise_gain = 0.5;
@@ -211,6 +212,7 @@ ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
 void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (context_.tracks.get_tracks().size() == 1) return;
   update_step_down();
+  measure_supply(now);
   Audience audience = estimate_audience();
   // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
   const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
@@ -271,6 +273,11 @@ void RenditionPlanner::measure_growth(TimePoint now) {
   join_rate_ = (player_count - player_counts_.front().second) / to_seconds(growth_window);
 }
 
+void RenditionPlanner::measure_supply(TimePoint now) {
+  supply_samples_.emplace_back(now, context_.ledger.get_player_supply());
+  while (now - supply_samples_.front().first > node_start_duration) supply_samples_.pop_front();
+}
+
 // The reserve exists for a sudden cut, so no raise is revoked for that. A deficit that grows
 // afterwards is a gradual loss of supply, which would exceed any reserve.
 void RenditionPlanner::update_cut_rate(TimePoint now) {
@@ -289,7 +296,7 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
 double RenditionPlanner::get_fog_utilization(ByteRate increase) const {
   const StripeUsage<ByteRate>& rates = context_.ledger.get_rates();
   return (rates.playing - rates.direct + survey_.playing_change + increase) /
-         std::max(ByteRate{1}, context_.ledger.get_player_supply());
+         std::max(ByteRate{1}, std::ranges::min(std::views::values(supply_samples_)));
 }
 
 // Together, the fog nodes go on carrying what the player had from them.
@@ -420,10 +427,10 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
           : get_own_raise_budget(audience, *survey_.raisable.front().track) * raise_gain;
   const ByteRate level = audience.capacity / std::max(1.0, audience.player_count);
   // A raise on idle fog slots costs the edge a small fraction of one with direct stripes.
+  const auto fog_player_count = std::ranges::count_if(
+      survey_.raisable, [](const SwitchCandidate& candidate) { return candidate.edge_share < 1; });
   const bool prefers_fog =
-      has_idle_fog() && std::ranges::any_of(survey_.raisable, [](const SwitchCandidate& candidate) {
-        return candidate.edge_share < 1;
-      });
+      has_idle_fog() && static_cast<double>(fog_player_count) > get_routine_count();
   for (const SwitchCandidate& candidate : survey_.raisable) {
     if (prefers_fog && candidate.edge_share >= 1) continue;
     const bool is_far_below = survey_.is_far_below(candidate);

@@ -69,8 +69,9 @@ class RenditionPlanner {
   // Decides whether players hold keyframes, and lends a part of the reserve to raises if they do.
   void update_step_down();
   void measure_growth(TimePoint now);
+  void measure_supply(TimePoint now);
   void update_cut_rate(TimePoint now);
-  // Of the fog nodes, with `increase` beyond the pending switches.
+  // Of the fog nodes that players can already use, with `increase` beyond the pending switches.
   [[nodiscard]] double get_fog_utilization(ByteRate increase) const;
   // The share of the higher `target` that the player will need from the edge during its switch.
   [[nodiscard]] double get_switch_share(const SwitchCandidate& candidate,
@@ -95,7 +96,8 @@ class RenditionPlanner {
   ByteRate join_credit_;
   std::deque<std::pair<TimePoint, double>> player_counts_;  // Of the cluster.
   double join_rate_ = 0;
-  TimePoint surplus_time_;                      // When the reserve was last whole.
+  std::deque<std::pair<TimePoint, ByteRate>> supply_samples_;  // Of Ledger::get_player_supply.
+  TimePoint surplus_time_;                                     // When the reserve was last whole.
   ByteRate cut_rate_;                           // The part of the reserve that is in use for a cut.
   TimePoint raise_start_time_ = infinite_past;  // No raise before it.
   std::optional<TimePoint> shortage_end_time_;

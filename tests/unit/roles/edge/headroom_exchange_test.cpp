@@ -124,6 +124,27 @@ TEST_F(HeadroomExchangeTest, SumsTheSmallDeficitsOfEdgesThatServeAllTheirPlayers
   EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 200);
 }
 
+class ManySitesExchangeTest : public HeadroomExchangeTest {
+ protected:
+  ManySitesExchangeTest() : HeadroomExchangeTest(41) {}
+};
+
+TEST_F(ManySitesExchangeTest, ScalesTheSumOfItsNeighborsByTheEdgesWeights) {
+  ClusterInfo cluster = *config.cluster;
+  for (Site& site : cluster.sites)
+    site.edge_weight = edges[site.id].report.player_count = site.id % 4 == 1 ? 1000 : 100;
+  exchange.set_sites(cluster);
+  exchange_reports();
+  EXPECT_NEAR(exchange.estimate_audience(now).player_count, 10 * 1000 + 30 * 100, 1e-6);
+}
+
+TEST_F(HeadroomExchangeTest, CountsOneBlockedPlayerForAnEdgeThatReportsNoCount) {
+  edges[1].report.has_starved_players = edges[2].report.has_starved_players = true;
+  edges[2].report.audience = AudienceReport{.blocked_count = 5};
+  exchange_reports();
+  EXPECT_EQ(exchange.estimate_audience(now).report.blocked_count, 6);
+}
+
 TEST_F(HeadroomExchangeTest, IgnoresExpiredReports) {
   edges[1].report = make_report(-800);
   edges[1].report.has_starved_players = true;

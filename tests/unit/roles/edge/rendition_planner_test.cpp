@@ -44,7 +44,7 @@ class RenditionPlannerTest : public testing::Test {
       session.is_home = true;
       session.admitted_track_id = middle_id;
       session.join_class = JoinClass::cone;
-      session.fog_stripe_count = data_stripe_count;
+      session.fog_stripe_count = session.source_count = data_stripe_count;
       sessions.update_reservations(now, peer);
     }
   }
@@ -160,7 +160,7 @@ TEST_F(RenditionPlannerTest, PlayersThatKeepTheirFogNodesReturnAtOneKeyframe) {
 TEST_F(RenditionPlannerTest, RestorationReservesTheStripesThatOnlySecondaryStripesReplace) {
   set_track(0, player_count, low_id);
   for (PeerIndex peer = 0; peer < player_count; ++peer)
-    sessions.get_session(peer).secondary_stripe_count = data_stripe_count / 2;
+    sessions.get_session(peer).source_count = data_stripe_count / 2;
   plan_switches(/*remote_lowered_count=*/1800);
   const ByteRate direct_rate = context.tracks.find_track(middle_id)->get_stream_rate() / 2;
   EXPECT_GT(count_switches(low_id, middle_id), 0);
@@ -174,6 +174,27 @@ TEST_F(RenditionPlannerTest, RestorationsStayWithinTheFogSupplyAndTheEdgeTogethe
   EXPECT_GT(count_switches(low_id, middle_id), 0);
   EXPECT_LE(ByteRate{planner.get_report()->playing_rate.get_bytes_per_second()},
             ledger.get_player_supply() + ledger.get_capacity());
+}
+
+TEST_F(RenditionPlannerTest, SlotsOfReturningNodesCountOnlyOnceThePlayersCanUseThem) {
+  set_fog_supply(30);
+  set_track(0, player_count, low_id);
+  plan_switches(/*remote_lowered_count=*/1800);
+  set_fog_supply(220);
+  plan_switches(/*remote_lowered_count=*/1800);
+  EXPECT_LT(count_switches(low_id, middle_id), player_count / 3);
+  for (PeerIndex peer = 0; peer < player_count; ++peer) switcher.cancel_switch(peer);
+  now += 2s;
+  plan_switches(/*remote_lowered_count=*/1800);
+  EXPECT_EQ(count_switches(low_id, middle_id), player_count);
+}
+
+TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {
+  set_track(2, player_count, high_id);
+  EdgeSession& session = sessions.get_session(0);
+  session.join_class = JoinClass::fog_unreachable;
+  plan_switches();
+  EXPECT_EQ(count_switches(middle_id, high_id), 2);
 }
 
 }  // namespace
