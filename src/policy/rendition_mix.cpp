@@ -17,6 +17,8 @@ constexpr double min_direct_join_count = 20;
 // so that no join waits for a keyframe.
 constexpr double raise_horizon_seconds = 24;
 constexpr double revocation_horizon_seconds = 6;
+// Until it has fog nodes, a join takes its stream from an edge. Raises leave room for that too.
+constexpr double search_seconds = 2;
 constexpr double min_refused_share = 0.05;
 constexpr int refused_share_exponent = 8;  // 6% at a utilization of 0.7, and 43% at 0.9.
 
@@ -73,7 +75,9 @@ ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate) {
   const ByteRate free_rate =
       audience.capacity - audience.playing_rate - audience.get_restoration_rate();
   if (free_rate < ByteRate{}) return {};
-  return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds),
+  const ByteRate searching_rate =
+      audience.get_mean_entitlement() * (std::max(0.0, audience.join_rate) * search_seconds);
+  return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds) - searching_rate,
                     free_rate - get_join_demand(revocation_horizon_seconds));
 }
 

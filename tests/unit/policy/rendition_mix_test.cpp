@@ -55,9 +55,10 @@ TEST(RenditionMixTest, RaisesLeaveRoomForTheNextJoins) {
   for (auto [audience, expected_budget] : std::initializer_list<std::pair<Audience, double>>{
            {{.playing_rate = {700}}, 300},
            {{.playing_rate = {700}, .join_rate = -5}, 300},
-           {{.playing_rate = {700}, .join_rate = 1}, 60},
-           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 60}, 172},
-           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 10}, 252},
+           {{.playing_rate = {700}, .join_rate = 1}, 40},
+           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 60}, 152},
+           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 10}, 232},
+           {{.playing_rate = {700}, .lowered_rate = {20}, .lowered_count = 10}, 220},
            {{.playing_rate = {900}, .join_rate = 1}, 0},
            {{.playing_rate = {980}, .join_rate = 1}, -40},
            {{.playing_rate = {1050}, .join_rate = 1}, 0},

@@ -257,8 +257,10 @@ ByteRate Ledger::get_egress_rate(const Usage& usage) const {
 
 ByteRate Ledger::get_reserve(double cut_excess) const {
   // Players have yet to report the revocable stripes that recent joins have displaced.
-  const ByteRate displaced_rate =
-      clamp_to_positive(joined_rate_ - clamp_to_positive(get_idle_fog_rate() - rates_.revocable));
+  // None is displaced while the supply carries them besides all that the players need.
+  const ByteRate displaced_rate = clamp_to_positive(
+      std::min(joined_rate_ - clamp_to_positive(get_idle_fog_rate() - rates_.revocable),
+               rates_.playing - rates_.fog + rates_.revocable - get_idle_fog_rate()));
   return get_cut_reserve(settings_, fog_loss_reserve_, cut_excess, rates_.fog, capacity_,
                          clamp_to_positive(rates_.revocable - displaced_rate));
 }

@@ -270,7 +270,13 @@ void RenditionPlanner::measure_growth(TimePoint now) {
   const double player_count = context_.ledger.get_lease_count() + remote_.player_count;
   player_counts_.emplace_back(now, player_count);
   while (now - player_counts_.front().first > growth_window) player_counts_.pop_front();
-  join_rate_ = (player_count - player_counts_.front().second) / to_seconds(growth_window);
+  const auto measure_rate = [&](Duration window) {
+    const auto first = std::ranges::lower_bound(player_counts_, now - window, {},
+                                                &std::pair<TimePoint, double>::first);
+    return (player_count - first->second) / to_seconds(window);
+  };
+  // The short window shows the end of a kickoff early, and its noise must not lower the rate.
+  join_rate_ = std::min(measure_rate(growth_window), 2 * measure_rate(growth_window / 3));
 }
 
 void RenditionPlanner::measure_supply(TimePoint now) {

@@ -202,6 +202,19 @@ TEST_F(LedgerTest, LastIdleSlotsCoverOnlyTheEntitlementsOfPlayersThatReachEveryN
   EXPECT_LT(get_entitlement_reserve(JoinClass::cone), 5);
 }
 
+TEST_F(LedgerTest, SwitchesDisplaceNoRevocableStripesWhileTheSupplyCarriesBoth) {
+  const auto get_reserve_after_switch = [&](std::uint32_t slot_count) {
+    const StripeUsage<std::uint32_t> counts{.fog = 6000, .revocable = 600, .playing = 6000};
+    ledger.update_usage(second, {high_track, 1, {.supply = slot_count}});
+    ledger.update_usage(first, {low_track, 1, counts});
+    ledger.update_usage(first, {high_track, 1, counts});
+    return ledger.get_reserve().bytes_per_second / 1000;
+  };
+  ledger.set_fog_population(40, 1, 1);
+  EXPECT_NEAR(get_reserve_after_switch(10'000), 6000 * settings.fog_loss_reserve, 100);
+  EXPECT_GT(get_reserve_after_switch(6600), 6000 * settings.fog_loss_reserve + 200);
+}
+
 TEST_F(LedgerTest, CountsTheLeasesThatWereLastRenewedBeforeATime) {
   const auto renew_lease = [&](Reservation& reservation, TimePoint time) {
     ledger.update_usage(reservation, {.stripe_counts = {.playing = 20}, .renewal_time = time});
