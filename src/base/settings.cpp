@@ -64,8 +64,8 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
   visit("low_delay", settings.low_delay, Range{},
         "Players never hold a keyframe for a switch down, so a large failure makes them skip.");
   visit("repair_interval_ms", settings.repair_interval, Range{0, 10'000},
-        "Mean time between a player's repair requests to edges. Further losses are batched while "
-        "their deadlines allow it. 0 sends each request at once.");
+        "Mean time between a player's repair requests to edges. Further losses are batched until "
+        "their chunks are this old, if the deadline allows it. 0 sends each request at once.");
   visit("edge_web_port", settings.edge_web_port, Range{0, UINT16_MAX},
         "A further TCP port of all edges, for networks that allow only web ports. 0 means none.");
   visit("fog_loss_reserve", settings.fog_loss_reserve, Range{0, 1},

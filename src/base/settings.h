@@ -49,10 +49,9 @@ struct Settings {
   std::uint32_t min_local_slots_per_feed = 0;
   std::uint32_t max_stripes_per_domain = 3;
   bool repair_from_fog = true;
-  // 0 lowers the p99 delay on match day from 1.0 to 0.7 s, but nearly doubles the datagrams that
-  // edges receive. Use it for a low delay if the edges have CPU time to spare. See
-  // journal/request-budget.md.
-  Duration repair_interval = 1s;
+  // 1 s saves a fifth of the datagrams that edges receive on match day, but raises the p99 delay
+  // from 0.8 to 1.1 s. Use it if the edges lack CPU time. See journal/short-repair-delay.md.
+  Duration repair_interval = 300ms;
   // true turns the keyframe hold off, which lowers the delay of a full system by up to 1 s. Off
   // because most viewers then skip if a third of the fog nodes fail. Use it where delay matters
   // more than that. See journal/step-down.md.

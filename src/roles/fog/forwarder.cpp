@@ -268,8 +268,9 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
       spare_bucket_.get_token_count(now) >
           std::max(spare_bucket_.get_depth() / 2, static_cast<double>(2 * stripe.data.size()));
   const SequenceNumber next_sequence = header.sequence.get_next();
+  drain_.add_queue_delay(now, queue_delay_, chunk_interval_);
   const bool should_drain =
-      queue_delay_ > chunk_interval_ + settings_.playout_deadline / 16 &&
+      drain_.is_active() &&
       next_sequence < highest_sequences_[{header.track_id, header.stripe_index}] &&
       !header.is_repair;
   std::vector<Subscriber>& subscribers = table_.get_subscribers();

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "roles/fog/backlog_drain.h"
 #include "roles/fog/spare_upload.h"
 #include "roles/fog/subscriber_table.h"
 #include "roles/fog/substitute_queue.h"
@@ -90,6 +91,7 @@ class Forwarder {
   TokenBucket spare_bucket_{0, 0};  // Fills at the rate of spare_upload_.
   SpareUpload spare_upload_;
   bool has_exceeded_budget_ = false;
+  BacklogDrain drain_{settings_};
   double drain_share_ = 0;
   Duration chunk_interval_{};  // The mean, weighted by load.
   Duration queue_delay_{};

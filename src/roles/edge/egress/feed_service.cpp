@@ -123,9 +123,11 @@ FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, Fee
                     .may_have_starved_players = context_.may_have_starved_players};
   // The node's players may have other edges, which have at least their reserve to spare.
   const ByteRate fog_rate = std::max(ByteRate{1}, context_.ledger.get_rates().fog);
+  // Each omitted stripe costs a request, which an edge that lacks CPU time would answer too late.
+  const double max_drain_share = has_waited ? 0 : backlog_drain_ratio;
   status.drain_share = static_cast<std::uint32_t>(
-      1000 * std::min(backlog_drain_ratio, context_.ledger.get_budget(Demand::drain).rate *
-                                               max_drain_utilization / fog_rate));
+      1000 * std::min(max_drain_share, context_.ledger.get_budget(Demand::drain).rate *
+                                           max_drain_utilization / fog_rate));
   for (const auto& [id, track] : context_.tracks.get_tracks()) {
     const TrackStatus entry{id, track.store.get_latest_header().sequence,
                             track.meter.get_planning_cost().rate.to_bitrate(),

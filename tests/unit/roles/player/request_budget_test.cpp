@@ -46,7 +46,7 @@ TEST(RequestBudgetTest, PacedBudgetClosesTheBatchAfterItsFirstRequest) {
 }
 
 TEST(RequestBudgetTest, BacksOffToATenthOfTheDeadlineAndRecovers) {
-  const Settings settings;
+  const Settings settings{.repair_interval = 1s};
   RequestBudget budget{settings};
   TimePoint now{10s};
   (void)send_in_each_batch(budget, now, 2s);
@@ -100,7 +100,7 @@ struct BatchedRepairTest : testing::Test {
 };
 
 TEST_F(BatchedRepairTest, LossesOfSeveralChunksShareADatagramWithoutASkip) {
-  TestNode& player = add_playing_player({});
+  TestNode& player = add_playing_player({.repair_interval = 1s});
   player.filter_datagram = drop_stripe_of_every_third_chunk;
   cluster->run_for(20s);
   EXPECT_LE(request_count, 25);
@@ -109,7 +109,7 @@ TEST_F(BatchedRepairTest, LossesOfSeveralChunksShareADatagramWithoutASkip) {
 }
 
 TEST_F(BatchedRepairTest, PeriodicUpdatesCarryRequests) {
-  TestNode& player = add_playing_player({});
+  TestNode& player = add_playing_player({.repair_interval = 1s});
   player.filter_datagram = drop_stripe_of_every_third_chunk;
   int datagram_count = 0;
   player.observe_message = [&](const ControlMessage& message) {
@@ -122,6 +122,32 @@ TEST_F(BatchedRepairTest, PeriodicUpdatesCarryRequests) {
   EXPECT_LE(datagram_count, 28);
   EXPECT_EQ(player.skipped_count, 0);
   EXPECT_LT(player.max_delay, 1200ms);
+}
+
+TEST_F(BatchedRepairTest, DefaultIntervalBatchesLossesWithinHalfASecond) {
+  TestNode& player = add_playing_player({});
+  player.max_delay = {};
+  player.filter_datagram = drop_stripe_of_every_third_chunk;
+  cluster->run_for(20s);
+  EXPECT_LE(request_count, 80);
+  EXPECT_LT(player.max_delay, 500ms);
+}
+
+TEST_F(BatchedRepairTest, OnlyTheRequestForALateChunkHasASpareStripe) {
+  for (const auto& [access_delay, expected_count] : {std::pair{5ms, 1U}, {200ms, 2U}}) {
+    TestNode& player = cluster.emplace(Settings{}, 100, 0, 2).add_player(/*is_edge_only=*/true);
+    player.access_delay = access_delay;
+    cluster->run_for(10s);
+    player.filter_datagram = drop_stripe_of_every_third_chunk;
+    std::uint32_t max_count = 0;
+    player.observe_message = [&](const ControlMessage& message) {
+      if (const RepairRequest* repair = find_repair_request(message))
+        max_count = std::max(max_count, count_stripes(repair->requests.front().mask));
+    };
+    cluster->run_for(3s);
+    EXPECT_EQ(max_count, expected_count);
+    cluster.reset();
+  }
 }
 
 TEST_F(BatchedRepairTest, ZeroIntervalRequestsEachLossAtOnce) {
