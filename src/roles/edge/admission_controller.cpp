@@ -118,8 +118,8 @@ void AdmissionController::update_balance(TimePoint now, const SkipCounts& own_co
   const RenditionPlanner& renditions = players_.get_renditions();
   const AudienceReport audience = renditions.get_report().value_or(AudienceReport{});
   const bool is_overloaded = overload_.get_overload_start_time().has_value();
-  double player_count =
-      ledger.get_starved_count() + 1.0 * audience.lowered_count - audience.covered_count;
+  double player_count = ledger.get_starved_count() + 1.0 * audience.lowered_count -
+                        audience.covered_count + renditions.count_overdue_returns(now);
   if (is_overloaded) {
     // The edge serves about as many players of other edges as it has itself.
     const double guest_count = own_counts.player_count *
@@ -143,7 +143,10 @@ void AdmissionController::update_conditions(TimePoint now) {
   const std::optional<TimePoint> overload_start_time = overload_.get_overload_start_time();
   const bool has_shortage = overload_start_time || now - shortage_time_ < shortage_hold_duration;
   const ByteRate stream_rate = get_largest_stream_rate();
-  const AudienceReport audience = players_.get_renditions().get_report().value_or(AudienceReport{});
+  const RenditionPlanner& renditions = players_.get_renditions();
+  const std::uint32_t lowered_count =
+      renditions.get_report().value_or(AudienceReport{}).lowered_count +
+      renditions.count_overdue_returns(now);
   context_.overload_start_time = overload_start_time;
   context_.may_have_starved_players = has_shortage || ledger.get_starved_count() > 0 ||
                                       exchange_.has_starved_players(now) ||
@@ -151,7 +154,7 @@ void AdmissionController::update_conditions(TimePoint now) {
   ledger.set_fog_stripes_verified(now - break_time_ > warm_up_duration);
   ledger.set_conditions(now,
                         {.foreign_rate = exchange_.get_deficit_share(now, stream_rate),
-                         .shortfall_rate = stream_rate * audience.lowered_count,
+                         .shortfall_rate = stream_rate * lowered_count,
                          .backlog = context_.get_excess_backlog(),
                          .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
                          .is_available = !context_.is_unavailable,

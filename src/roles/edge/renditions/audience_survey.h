@@ -34,6 +34,8 @@ struct AudienceSurvey {
   ByteRate revocable_rate;  // That players have above their entitlements.
   ByteRate lowered_rate;    // These two include the players that are returning only in part.
   std::uint32_t lowered_count = 0;
+  std::uint32_t returning_count =
+      0;                        // Players that have yet to take the offer of their entitlement.
   std::size_t below_count = 0;  // Players that now play below and above their admitted rendition.
   std::size_t above_count = 0;
   std::uint32_t direct_viewer_count = 0;  // Players that cannot use fog nodes.

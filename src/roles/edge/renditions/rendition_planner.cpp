@@ -135,6 +135,10 @@ std::optional<AudienceReport> RenditionPlanner::get_report() const {
                                          (is_restoration_blocked_ ? survey_.lowered_count : 0)};
 }
 
+std::uint32_t RenditionPlanner::count_overdue_returns(TimePoint now) const {
+  return now - restored_time_ < max_covered_wait ? 0 : survey_.returning_count;
+}
+
 ByteRate RenditionPlanner::estimate_capacity(double cut_ratio) const {
   const AudienceReport own = get_report().value_or(AudienceReport{});
   const double repair_ratio =
@@ -236,7 +240,10 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
     return;
   }
   if (!context_.surge.is_loss_recent(now)) restore_players(now);
-  if (survey_.lowered_count == 0) restored_time_ = progress_time_ = now;
+  if (survey_.lowered_count == 0) {
+    progress_time_ = now;
+    if (survey_.returning_count <= get_routine_count()) restored_time_ = now;
+  }
   is_restoration_blocked_ = now - progress_time_ > max_covered_wait;
   is_restoration_covered_ =
       now - restored_time_ < max_covered_wait &&
@@ -318,13 +325,16 @@ void RenditionPlanner::restore_players(TimePoint now) {
   const Ledger& ledger = context_.ledger;
   Audience audience = estimate_audience();
   ByteRate spare_rate = audience.capacity - audience.playing_rate;
+  const ByteRate mean_level = get_restore_level(audience);
+  ByteRate credit;  // What the earlier candidates have left of mean_level.
   audience.capacity = get_restore_capacity(audience);
   const ByteRate level = get_restore_level(audience);
   const bool is_behind = ledger.get_starved_count() > get_routine_count() ||
                          context_.get_excess_backlog() > context_.settings.playout_deadline / 8;
   for (const SwitchCandidate& candidate : survey_.lowered) {
     const bool has_waited = now - candidate.switch_time > max_restore_wait;
-    const EdgeTrack* target = candidate.find_target(level);
+    // Alternating between the two renditions around mean_level saves most players a second switch.
+    const EdgeTrack* target = candidate.find_target(std::max(level, mean_level + credit));
     // Feeds can keep one edge behind indefinitely, while the others have room.
     if (target == nullptr || (is_behind && !has_waited)) continue;
     // If the supply carries the restored player, its switch may take the whole reserve.
@@ -346,8 +356,10 @@ void RenditionPlanner::restore_players(TimePoint now) {
     start_switch(now, candidate, *target, edge_share);
     progress_time_ = now;
     spare_rate -= increase;
+    credit = clamp_to_positive(credit + mean_level - target->get_stream_rate());
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;
+    ++survey_.returning_count;
     survey_.lowered_rate -= candidate.track->get_stream_rate();
   }
 }

@@ -36,6 +36,9 @@ class RenditionPlanner {
   [[nodiscard]] ByteRate get_join_room() const;
   // True while players should exchange their direct stripes for fog slots that switches have freed.
   [[nodiscard]] bool needs_direct_stripes(TimePoint now) const { return now < shortage_end_time_; }
+  // Players that have been lowered for long, and have yet to take the offer of their entitlement. A
+  // further fault may still prevent their return, so joins must not overtake them.
+  [[nodiscard]] std::uint32_t count_overdue_returns(TimePoint now) const;
   [[nodiscard]] std::optional<AudienceReport> get_report() const;
   void collect_metrics(MetricSink& sink) const;
 

@@ -189,6 +189,21 @@ TEST_F(RenditionPlannerTest, SlotsOfReturningNodesCountOnlyOnceThePlayersCanUseT
   EXPECT_EQ(count_switches(low_id, middle_id), player_count);
 }
 
+TEST_F(RenditionPlannerTest, OfferedRestorationsPrecedeJoinsOnceTheirPlayersHaveWaitedFor3Seconds) {
+  plan_switches();
+  for (PeerIndex peer = 0; peer < player_count; ++peer) switcher.cancel_switch(peer);
+  set_track(0, player_count, low_id);
+  plan_switches(/*remote_lowered_count=*/1800);
+  EXPECT_EQ(planner.count_overdue_returns(now), 0);
+  now += 3s;
+  plan_switches();
+  EXPECT_EQ(planner.count_overdue_returns(now), player_count);
+  for (PeerIndex peer = 0; peer < player_count; ++peer)
+    switcher.set_track(now, peer, *context.tracks.find_track(middle_id));
+  plan_switches();
+  EXPECT_EQ(planner.count_overdue_returns(now), 0);
+}
+
 TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {
   set_track(2, player_count, high_id);
   EdgeSession& session = sessions.get_session(0);
