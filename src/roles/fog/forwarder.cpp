@@ -11,8 +11,10 @@ constexpr std::size_t max_stored_count = 4096;
 constexpr std::uint64_t max_backfill_count = 64;  // In chunks.
 constexpr int min_outage_count = 4;
 constexpr std::int64_t live_priority_spacing = 5;  // In chunk intervals.
-// Of the playout deadline. The substitutes of an older chunk precede the live stripes.
+// Both are of the playout deadline. The substitutes of a chunk above the first age precede the live
+// stripes, until those have reached the second.
 constexpr double urgent_age_ratio = 0.5;
+constexpr double max_displacement_ratio = 0.35;
 constexpr double spare_burst_seconds = 0.5;
 
 // Spreads each subscriber's omissions evenly over chunks, and each chunk's over subscribers.
@@ -168,7 +170,9 @@ void Forwarder::add_substitutes(TimePoint now, const SubscriberSubstitutes& subs
       continue;
     }
     substitutes_.add_request(now, *tracks_.find_track(request.track_id), request,
-                             substitutes.subscriber_index, subscriber.stripe_index, fetch_requests);
+                             {substitutes.subscriber_index, subscriber.stripe_index,
+                              request.track_id != subscriber.track_id},
+                             fetch_requests);
     next_timeout_ = std::min(next_timeout_, now);
   }
 }
@@ -181,7 +185,9 @@ bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber, con
   const TimePoint allowed_time = std::max(
       subscriber.retransmit_time, now - scale_duration(max_backlog, 1 / backlog_drain_ratio));
   if (allowed_time > now || get_backlog() > max_backlog) return false;
-  const bool is_spare = spare_bucket_.try_consume_tokens(now, static_cast<double>(stripe_size_));
+  // A subscriber that has stepped down has freed the upload for its previous track itself.
+  const bool is_spare = track.stripe_rate > tracks_.find_track(subscriber.track_id)->stripe_rate ||
+                        spare_bucket_.try_consume_tokens(now, static_cast<double>(stripe_size_));
   subscriber.retransmit_time =
       allowed_time +
       scale_duration(track.chunk_interval, slot_share * (is_spare ? 4 : 1 / backlog_drain_ratio));
@@ -189,8 +195,13 @@ bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber, con
 }
 
 void Forwarder::send_stripes(TimePoint now) {
+  const Duration deadline = settings_.playout_deadline;
+  // Substitutes must not stop a subscription.
+  const bool is_queue_overdue =
+      !queue_.empty() && now - stripes_[queue_.front()].arrival_time >
+                             scale_duration(deadline, max_displacement_ratio);
   bool can_continue =
-      send_substitutes(now, now - scale_duration(settings_.playout_deadline, urgent_age_ratio));
+      is_queue_overdue || send_substitutes(now, now - scale_duration(deadline, urgent_age_ratio));
   if (can_continue) can_continue = now < live_priority_end_time_ || send_retransmissions();
   if (can_continue) can_continue = send_queued_stripes(now);
   if (can_continue) can_continue = send_retransmissions();
@@ -205,7 +216,6 @@ bool Forwarder::send_substitutes(TimePoint now, TimePoint max_chunk_time) {
     const auto session_id = subscriber.find_substitute_session(job.track_id, job.stripe_index);
     if (stripe == nullptr || !session_id) return true;
     if (!can_send_stripe(subscriber, job.sequence, stripe->data.size())) return false;
-    // The upload that a change of the track frees is spare only some time after the request.
     const FeedTrack& track = *tracks_.find_track(job.track_id);
     if (!charge_retransmission(now, subscriber, track, table_.get_usage().get_size(track)))
       return true;

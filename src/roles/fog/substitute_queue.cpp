@@ -7,35 +7,45 @@ namespace {
 
 constexpr std::size_t max_job_count = 2048;
 constexpr std::uint64_t max_chunk_distance = 256;  // From the track's latest chunk.
+constexpr std::uint64_t min_prefetch_count = 6;    // In chunks.
 constexpr Duration fetch_timeout = 400ms;
 
 }  // namespace
 
 void SubstituteQueue::add_request(TimePoint now, const FeedTrack& track,
-                                  const SubstituteRequest& request, std::size_t subscriber_index,
-                                  std::uint8_t primary_index,
+                                  const SubstituteRequest& request, const Requester& requester,
                                   std::vector<SubstituteRequest>& fetch_requests) {
   const auto needs_fetch = [&](const Job* job) {
     return job != nullptr && !job->is_stored && job->fetch_time < now - fetch_timeout;
   };
   const auto get_job = [&](SequenceNumber sequence) {
-    return find_or_add_job(now, track.id, sequence, request.stripe_index, primary_index);
+    return find_or_add_job(now, track.id, sequence, request.stripe_index, requester.primary_index);
   };
   const SequenceNumber latest = track.latest_sequence;
   std::optional<SequenceNumber> first_missing;
+  SequenceNumber last_sequence;
   for_each_chunk(request, [&](SequenceNumber sequence) {
     if (std::max(sequence, latest).value - std::min(sequence, latest).value > max_chunk_distance)
       return;
     Job* job = get_job(sequence);
-    if (job != nullptr && std::ranges::count(job->subscriber_indices, subscriber_index) == 0)
-      job->subscriber_indices.push_back(subscriber_index);
+    if (job != nullptr &&
+        std::ranges::count(job->subscriber_indices, requester.subscriber_index) == 0)
+      job->subscriber_indices.push_back(requester.subscriber_index);
     if (!first_missing && needs_fetch(job)) first_missing = sequence;
+    last_sequence = sequence;
   });
   // The feed delivers the primary stripe, and FeedGaps repairs it.
-  if (!first_missing || request.stripe_index == primary_index) return;
+  if (!first_missing || request.stripe_index == requester.primary_index) return;
   // A failed node's stripe is missing from the later chunks too. Fetching them now saves the edge
   // an update for each.
-  for (SequenceNumber sequence = *first_missing; sequence <= latest; ++sequence.value) {
+  if (!requester.has_left_track) {
+    const bool is_first_position =
+        request.stripe_index == get_secondary_index(requester.primary_index, 1);
+    last_sequence =
+        is_first_position ? latest : SequenceNumber{last_sequence.value + min_prefetch_count};
+  }
+  for (SequenceNumber sequence = *first_missing; sequence <= std::min(last_sequence, latest);
+       ++sequence.value) {
     Job* job = get_job(sequence);
     if (needs_fetch(job) &&
         try_add_substitute(fetch_requests, track.id, sequence, request.stripe_index)) {

@@ -30,11 +30,14 @@ class SubstituteQueue {
   SubstituteQueue(Duration playout_deadline, ArrivalFinder find_arrival_time)
       : playout_deadline_(playout_deadline), find_arrival_time_(std::move(find_arrival_time)) {}
 
-  // `primary_index` is the subscriber's stripe. Adds the stripes that the node must fetch to
-  // `fetch_requests`.
+  struct Requester {
+    std::size_t subscriber_index = 0;
+    std::uint8_t primary_index = 0;
+    bool has_left_track = false;
+  };
+  // Adds the stripes that the node must fetch to `fetch_requests`.
   void add_request(TimePoint now, const FeedTrack& track, const SubstituteRequest& request,
-                   std::size_t subscriber_index, std::uint8_t primary_index,
-                   std::vector<SubstituteRequest>& fetch_requests);
+                   const Requester& requester, std::vector<SubstituteRequest>& fetch_requests);
   void record_arrival(const StripeHeader& header);
   // Calls send_stripe(job, subscriber_index) for the stored stripes of the chunks that arrived by
   // `max_chunk_time`, oldest chunk first. Returns false as soon as a call does, which keeps its

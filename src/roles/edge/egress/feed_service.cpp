@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration max_sampled_input_delay = 5ms;
 constexpr Duration supply_timeout = 1500ms;  // A node sends four updates in this time.
+constexpr Duration backfill_retry_interval = 400ms;
 constexpr double max_drain_utilization = 0.8;
 // A status lists all tracks of a small catalog. See journal/many-matches.md.
 constexpr std::size_t max_complete_track_count = 16;
@@ -239,30 +240,44 @@ void FeedService::push_chunk(const ChunkHeader& header) {
   }
 }
 
-void FeedService::add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id) {
+std::size_t FeedService::count_reserved_stripes(const Feed& feed, TrackId track_id) {
+  const auto index = std::ranges::find(feed.track_ids, track_id) - feed.track_ids.begin();
+  return feed.reservations[static_cast<std::size_t>(index)].get_usage().stripe_counts.feed;
+}
+
+void FeedService::add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id,
+                            std::size_t skipped_count) {
   const std::size_t width = feed.stripe_indices.size();
-  context_.queue.add_feed(peer, chunk_id, {feed.stripe_indices.data(), width}, false);
+  if (skipped_count < width)
+    context_.queue.add_feed(peer, chunk_id, {feed.stripe_indices.data(), width}, false);
   if (!feed.has_extensions) return;
-  const auto track = std::ranges::find(feed.track_ids, chunk_id.track_id);
-  const Usage& usage =
-      feed.reservations[static_cast<std::size_t>(track - feed.track_ids.begin())].get_usage();
-  for (std::size_t offset = width; offset < usage.stripe_counts.feed; ++offset) {
+  const std::size_t stripe_count = count_reserved_stripes(feed, chunk_id.track_id);
+  for (std::size_t offset = std::max(width, skipped_count); offset < stripe_count; ++offset) {
     const std::uint8_t index = get_secondary_index(feed.stripe_indices[offset % width],
                                                    static_cast<std::uint32_t>(offset / width));
     context_.queue.add_feed(peer, chunk_id, {&index, 1}, false);
   }
 }
 
+// A node repeats its request for each subscriber that steps down before the stripes have arrived.
 void FeedService::send_backfill(TimePoint now, PeerIndex peer, Feed& feed,
                                 const FeedExtension& extension) {
   if (!extension.start_sequence.is_set() ||
       std::ranges::count(feed.track_ids, extension.track_id) == 0)
     return;
+  SentBackfill& sent = feed.backfill;
+  if (sent.track_id != extension.track_id || sent.time < now - backfill_retry_interval)
+    sent = {extension.track_id, extension.start_sequence, 0, now};
+  const std::size_t stripe_count = count_reserved_stripes(feed, extension.track_id);
   const auto& chunks = context_.tracks.find_track(extension.track_id)->store.get_chunks();
-  for (auto entry = chunks.lower_bound(extension.start_sequence);
-       entry != chunks.end() && feed.repair_bucket.try_consume_tokens(now, 1); ++entry) {
-    add_chunk(peer, feed, {extension.track_id, entry->first});
+  const SequenceNumber start_sequence = std::min(sent.start_sequence, extension.start_sequence);
+  for (auto entry = chunks.lower_bound(start_sequence); entry != chunks.end(); ++entry) {
+    const std::size_t sent_count = entry->first >= sent.start_sequence ? sent.stripe_count : 0;
+    if (sent_count >= stripe_count || !feed.repair_bucket.try_consume_tokens(now, 1)) break;
+    add_chunk(peer, feed, {extension.track_id, entry->first}, sent_count);
   }
+  sent.start_sequence = start_sequence;
+  sent.stripe_count = stripe_count;
 }
 
 void FeedService::send_substitutes(TimePoint now, PeerIndex peer, Feed& feed,

@@ -33,6 +33,14 @@ class FeedService {
   [[nodiscard]] Population measure_population() const;
 
  private:
+  // The edge has queued `stripe_count` stripes of each of the track's chunks from start_sequence
+  // on.
+  struct SentBackfill {
+    TrackId track_id;
+    SequenceNumber start_sequence;
+    std::size_t stripe_count = 0;
+    TimePoint time = infinite_past;
+  };
   // Every chunk reads the first two members of every feed, so their elements are stored inline.
   struct Feed {
     boost::container::small_vector<std::uint8_t, 8> stripe_indices;
@@ -48,7 +56,8 @@ class FeedService {
     TimePoint update_time;
     TokenBucket repair_bucket{10, 64};       // In chunks.
     TokenBucket substitute_bucket{10, 192};  // In chunks.
-    std::ptrdiff_t rotation_offset = 0;      // Among the tracks that statuses list in turn.
+    SentBackfill backfill;
+    std::ptrdiff_t rotation_offset = 0;  // Among the tracks that statuses list in turn.
   };
 
   // The tracks of `update` that the edge carries, each once.
@@ -57,8 +66,10 @@ class FeedService {
   [[nodiscard]] bool update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_indices,
                                  const std::vector<TrackFeed>& tracks,
                                  std::span<const FeedExtension> extensions);
-  // Queues the stripes of `chunk_id` that `feed` has reserved.
-  void add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id);
+  // The primary and secondary stripes of each chunk. The track must be among feed.track_ids.
+  [[nodiscard]] static std::size_t count_reserved_stripes(const Feed& feed, TrackId track_id);
+  // Queues the stripes of `chunk_id` that `feed` has reserved, except the first `skipped_count`.
+  void add_chunk(PeerIndex peer, const Feed& feed, ChunkId chunk_id, std::size_t skipped_count = 0);
   void send_backfill(TimePoint now, PeerIndex peer, Feed& feed, const FeedExtension& extension);
   void send_substitutes(TimePoint now, PeerIndex peer, Feed& feed,
                         const SubstituteRequest& request);

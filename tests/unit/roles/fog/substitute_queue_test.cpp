@@ -23,7 +23,7 @@ class SubstituteQueueTest : public testing::Test {
   void add_request(TimePoint now, std::size_t subscriber_index, std::uint64_t first_sequence,
                    std::uint64_t chunk_mask, std::uint8_t stripe_index = substitute_index) {
     queue.add_request(now, track, {track.id, stripe_index, {first_sequence}, chunk_mask},
-                      subscriber_index, primary_index, fetch_requests);
+                      {subscriber_index, primary_index}, fetch_requests);
   }
 
   void store_substitute(std::uint64_t sequence) {
@@ -91,8 +91,8 @@ TEST(SubstituteRequestTest, DistantChunksCauseNoFetch) {
   const FeedTrack track{.latest_sequence = {100'000}};
   std::vector<SubstituteRequest> fetch_requests;
   for (const std::uint64_t sequence : {std::uint64_t{0}, std::uint64_t{200'000}, UINT64_MAX}) {
-    queue.add_request(start_time, track, {track.id, substitute_index, {sequence}, UINT64_MAX}, 0,
-                      primary_index, fetch_requests);
+    queue.add_request(start_time, track, {track.id, substitute_index, {sequence}, UINT64_MAX},
+                      {0, primary_index}, fetch_requests);
   }
   EXPECT_THAT(fetch_requests, IsEmpty());
 }
