@@ -84,12 +84,10 @@ def test_viewers_step_down_without_a_skip_on_the_servers_cpu_budget(tmp_path, sp
     assert report["skip_free_fraction"] >= 0.98
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/request-surge.md")
 def test_viewers_do_not_skip_after_a_loss_late_in_a_keyframe_interval(tmp_path):
     report = run_failure_on_cpu_budget(tmp_path, start_s=35.5, spread_s=0, keyframe_interval_s=2)
     assert report["gap_ms"]["p99"] <= 1000
-    if report["skip_free_fraction"] < 0.98:
-        raise OpenBugError(report["skip_free_fraction"])
+    assert report["skip_free_fraction"] >= 0.98
 
 
 def test_low_delay_setting_lowers_the_delay_and_survives_throttled_nodes(tmp_path):
