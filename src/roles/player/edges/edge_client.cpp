@@ -325,8 +325,11 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
   const bool has_shortfall = std::ranges::any_of(edges_, &EdgeConnection::has_shortfall);
   // At edges that lack only bandwidth, a backoff would cost attempts and gain nothing.
   const EdgeConnection& home = edges_.get_current();
+  const RequestPacing pacing = has_surge(now)  ? RequestPacing::surge
+                               : is_paced(now) ? RequestPacing::loss
+                                               : RequestPacing::none;
   budget_.start_tick(now, home.lacks_cpu_time(now) || (!has_shortfall && home.queue_delay == 0us),
-                     is_paced(now));
+                     pacing);
   const StripeSet connecting = has_shortfall ? supply.expected & ~supply.live : StripeSet{};
   fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
   const auto live_count = std::min(
@@ -397,8 +400,12 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   }
   if (now < std::min(edge.next_request_time, get_paced_time(now, edge))) return;
   if (is_home && now < switch_report_time_ && (mask | edge.sent_mask) == 0) return;
+  // In a surge, a report that only confirms a grant is not worth the edge's CPU time.
+  const bool may_report_supply =
+      !edge.has_surge(now) || edge.has_shortfall || lost_stripe_count_ > 0;
   const bool has_new_supply =
-      needs_supply && is_discovery_complete_ && is_supply_report_needed(edge) &&
+      needs_supply && may_report_supply && is_discovery_complete_ &&
+      is_supply_report_needed(edge) &&
       now - edge.get_request_time() > std::max(supply_report_interval, edge.get_backoff(now));
   if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
       !needs_stall_probe(now, edge, is_home)) {
@@ -537,7 +544,9 @@ TimePoint EdgeClient::get_paced_time(TimePoint now, const EdgeConnection& edge) 
   if (has_surge(now) && !edge.is_home && edge.is_established() && edge.is_awaiting_status &&
       !edges_.get_current().is_silent(now) && &edge != &edges_.get_current())
     return edge.get_request_time() + max_paced_interval;
-  const Duration interval = edge.has_surge(now) ? surge_update_interval : paced_update_interval;
+  // A missing answer may be the first sign of a surge.
+  const Duration interval = edge.has_surge(now) || edge.is_awaiting_status ? surge_update_interval
+                                                                           : paced_update_interval;
   // The wait for an answer doubles.
   const Duration silence = edge.is_awaiting_response() ? edge.get_silence(now) : 0us;
   return edge.get_request_time() + std::clamp(silence / 2, interval, max_paced_interval);

@@ -55,7 +55,9 @@ void LinkProber::run_tick(TimePoint now, bool is_lowering) {
             .ungranted_mask = ungranted_mask,
             .recent_wire_rate = stream.get_recent_wire_rate()});
   if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
-  if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
+  // In a surge, statuses wait for the edge's CPU time, so a poll shows nothing of the line.
+  if (requests.poll_interval && !edge.has_surge(now))
+    edge.expedite_request(now, *requests.poll_interval);
   if (!timeline_.has_switched()) limit_catch_up(now, *ladder, rate);
   timeline_.get_fog().set_takes_extras(!link_.get_window_size());
   client_.describe_downlink(link_.get_rate().value_or(Bitrate{}), link_.is_insufficient(),

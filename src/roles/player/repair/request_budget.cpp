@@ -8,11 +8,12 @@ constexpr std::int64_t max_token_count = 2;
 constexpr std::int64_t min_backoff_debt = 1;
 constexpr std::int64_t max_debt = 4;
 constexpr double max_backoff_ratio = 0.1;  // Of the playout deadline.
+constexpr double surge_backoff_ratio = 0.2;
 
 }  // namespace
 
-void RequestBudget::start_tick(TimePoint now, bool may_back_off, bool is_paced) {
-  is_paced_ = is_paced;
+void RequestBudget::start_tick(TimePoint now, bool may_back_off, RequestPacing pacing) {
+  pacing_ = pacing;
   is_backing_off_ = may_back_off;
   is_batch_open_ = now >= next_batch_time_;
   const Duration interval = get_interval();
@@ -25,8 +26,10 @@ void RequestBudget::start_tick(TimePoint now, bool may_back_off, bool is_paced) 
 }
 
 void RequestBudget::record_request(TimePoint now) {
-  if (is_paced_ && is_batch_open_)
-    next_batch_time_ = now + scale_duration(settings_.playout_deadline, max_backoff_ratio);
+  if (pacing_ != RequestPacing::none && is_batch_open_)
+    next_batch_time_ = now + scale_duration(settings_.playout_deadline,
+                                            pacing_ == RequestPacing::surge ? surge_backoff_ratio
+                                                                            : max_backoff_ratio);
   const Duration interval = get_interval();
   full_time_ =
       std::min(std::max(full_time_, now) + interval, now + (max_token_count + max_debt) * interval);

@@ -14,6 +14,12 @@ namespace fogrelay::player {
   return stripe_count <= small_repair_count && chunk.attempt_count == 0 && !chunk.was_refused;
 }
 
+enum class RequestPacing : std::uint8_t {
+  none,
+  loss,   // The player has lost a source. Each batch is followed by the longest interval.
+  surge,  // Its edge reports a request surge, which doubles that interval.
+};
+
 // An edge's CPU time depends on the number of datagrams, and hardly on the chunks that each names.
 // Within the budget, a request leaves at once. Beyond it, a small one that has time waits for a
 // token or for an update. The others overdraw the budget. The small ones then leave in batches
@@ -24,9 +30,8 @@ class RequestBudget {
   // `settings` must outlive *this.
   explicit RequestBudget(const Settings& settings) : settings_(settings) {}
 
-  // Call at the start of each tick. With `is_paced`, each batch is followed by the longest
-  // interval.
-  void start_tick(TimePoint now, bool may_back_off, bool is_paced = false);
+  // Call at the start of each tick.
+  void start_tick(TimePoint now, bool may_back_off, RequestPacing pacing = RequestPacing::none);
   // Call for each datagram.
   void record_request(TimePoint now);
 
@@ -50,7 +55,7 @@ class RequestBudget {
   TimePoint next_batch_time_ = infinite_past;
   bool is_batch_open_ = true;
   bool is_backing_off_ = false;
-  bool is_paced_ = false;
+  RequestPacing pacing_ = RequestPacing::none;
 };
 
 }  // namespace fogrelay::player

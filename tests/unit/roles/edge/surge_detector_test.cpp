@@ -25,8 +25,26 @@ TEST(SurgeDetectorTest, SmallSiteHasSurgeOnlyWithQueuedInput) {
   EXPECT_TRUE(detect_surge(1000, 1000, 50ms));
 }
 
-TEST(SurgeDetectorTest, QueuedInputWithFewLossesIsNoSurge) {
-  EXPECT_FALSE(detect_surge(40'000, 400, 500ms));
+TEST(SurgeDetectorTest, BrieflyQueuedInputWithFewLossesIsNoSurge) {
+  EXPECT_FALSE(detect_surge(40'000, 400, 100ms));
+}
+
+TEST(SurgeDetectorTest, LongInputDelayIsSurgeButNoShortageUntilTheInputHasDrained) {
+  TimePoint now{100s};
+  SurgeDetector detector{1};
+  const auto run_with_delay = [&](Duration input_delay) {
+    for (const TimePoint end_time = now + 2s; now < end_time; now += 25ms) {
+      detector.add_input_delay(input_delay);
+      detector.run_tick(now, {.player_count = 40'000, .backlog = 1s});
+    }
+  };
+  for (const Duration input_delay : {500ms, 50ms}) {
+    run_with_delay(input_delay);
+    EXPECT_TRUE(detector.has_surge(now));
+    EXPECT_FALSE(detector.lacks_capacity(now));
+  }
+  run_with_delay(0ms);
+  EXPECT_FALSE(detector.has_surge(now));
 }
 
 TEST(SurgeDetectorTest, LossOfOneNodeIsNoSurge) {
@@ -66,7 +84,7 @@ struct SiteInCut {
     const double tick_count = to_seconds(duration) / to_seconds(25ms);
     for (const TimePoint end_time = now + duration; now < end_time; now += 25ms) {
       for (int index = 0; index < player_count * stripe_count / tick_count; ++index)
-        detector.add_lost_stripes(1, index);
+        detector.add_lost_stripes(1, index % 4 < large_node_quarter_count ? 0 : index);
       for (int index = 0; index < player_count / 100; ++index)
         detector.add_input_delay(backlog / 4);
       missing_count += stripe_count / tick_count;
@@ -81,7 +99,8 @@ struct SiteInCut {
 
   TimePoint now{100s};
   SurgeDetector detector{1};
-  double missing_count = 0;  // For each player.
+  int large_node_quarter_count = 0;  // The part of the losses that one node causes.
+  double missing_count = 0;          // For each player.
   bool has_lacked_capacity = false;
 };
 
@@ -99,6 +118,13 @@ TEST(SurgeDetectorTest, TrendRevealsShortageBeforeTheReserveIsUsedUp) {
   SiteInCut site;
   site.run_cut(1.2, 600ms, /*backlog=*/200ms);
   EXPECT_TRUE(site.has_lacked_capacity);
+}
+
+TEST(SurgeDetectorTest, ReportsOfOneLargeNodeAreNoTrend) {
+  SiteInCut site;
+  site.large_node_quarter_count = 2;
+  site.run_cut(1.2, 600ms, /*backlog=*/200ms);
+  EXPECT_FALSE(site.has_lacked_capacity);
 }
 
 TEST(SurgeDetectorTest, LossBeyondTheBandwidthIsShortageBeforeAnyBacklog) {

@@ -36,12 +36,12 @@ TEST(RequestBudgetTest, PacedBudgetClosesTheBatchAfterItsFirstRequest) {
   RequestBudget budget{settings};
   const TimePoint now{10s};
   const Duration interval = settings.playout_deadline / 10;
-  budget.start_tick(now, /*may_back_off=*/true, /*is_paced=*/true);
+  budget.start_tick(now, /*may_back_off=*/true, RequestPacing::loss);
   ASSERT_TRUE(budget.is_batch_open());
   budget.record_request(now);
-  budget.start_tick(now + interval - 1ms, /*may_back_off=*/true, /*is_paced=*/true);
+  budget.start_tick(now + interval - 1ms, /*may_back_off=*/true, RequestPacing::loss);
   EXPECT_FALSE(budget.is_batch_open());
-  budget.start_tick(now + interval, /*may_back_off=*/true, /*is_paced=*/true);
+  budget.start_tick(now + interval, /*may_back_off=*/true, RequestPacing::loss);
   EXPECT_TRUE(budget.is_batch_open());
 }
 
@@ -172,6 +172,17 @@ TEST_F(BatchedRepairTest, PlayerBacksOffFromEdgesThatAnswerLate) {
   cluster->run_for(4s);
   EXPECT_GT(player.skipped_count, 0);
   EXPECT_LE(request_count, 4 * 25);
+}
+
+TEST(RequestBudgetTest, SurgeDoublesTheIntervalBetweenBatches) {
+  const Settings settings;
+  const TimePoint start{10s};
+  for (const RequestPacing pacing : {RequestPacing::loss, RequestPacing::surge}) {
+    RequestBudget budget{settings};
+    budget.start_tick(start, /*may_back_off=*/true, pacing);
+    budget.record_request(start);
+    EXPECT_EQ(budget.get_backoff(start), pacing == RequestPacing::surge ? 400ms : 200ms);
+  }
 }
 
 }  // namespace
