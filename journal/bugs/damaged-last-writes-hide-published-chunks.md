@@ -10,4 +10,7 @@ was published. Damage after a completed sync leaves the same bytes, and all of i
 **More writes only move the limit.** A synced record before each publication would double the syncs on the path of every chunk, and damage to that record and its chunk gives the same two cases.
 The damaged chunk itself has no copy on a lone origin. Three origins have one, and `fetch --include-abandoned` copies the intact chunks.
 
+**Two further ideas fail too.** A record without a sync after each publication is lost in the same power cut. Counting all chunks after a hole as published makes each torn write, which is the ordinary
+result of a power cut, a lost chunk: `fetch` would fail, and players would log skips for chunks that never existed for any edge.
+
 **Test.** `LostEvidenceTest.OpenBugPublishedChunkAfterADamagedWriteStaysInTheChain`.

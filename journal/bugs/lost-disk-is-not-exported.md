@@ -7,7 +7,7 @@ Status: fixed. Area: Fleet.
 **Cause.** No server knew that the files had existed, and a new disk looks like a new site.
 
 **Fix.** Each disk records when the history of its site's files began, in `deliveries/history_times`. A complete copy and a restore pass that time on. The server states it in its replies to polls
-for controls, and each origin keeps the earliest. If no site has a history as old as that, the export names the site and exits with 1, for each period that begins before the present history.
+for controls, and each origin keeps the earliest, for each cluster secret, so that a reused machine reports no loss. If no site has a history as old as that, the export names the site and exits with 1, for each period that begins before the present history.
 
 | Option | Verdict |
 |---|---|

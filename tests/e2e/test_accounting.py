@@ -181,6 +181,19 @@ def test_export_notices_the_lost_disk_of_the_only_site(start_cluster) -> None:
     operator.run_command("fleet", "export", "--by", "edge")
 
 
+def test_origin_of_another_cluster_reports_no_lost_disk(start_cluster) -> None:
+    options = ["--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500]
+    cluster = start_cluster(*options)
+    origin_directory = cluster.directory / "data" / "origin-0"
+    wait_until(lambda: list(origin_directory.glob("scheduler_history_times*")), "the record")
+    stop_process(cluster.process)
+    for path in (cluster.directory / "keys", origin_directory / "log"):
+        shutil.rmtree(path)
+    for name in ("edge-0", "scheduler-0"):
+        shutil.rmtree(cluster.directory / "data" / name)
+    Operator(start_cluster(*options, directory=cluster.directory)).run_command("fleet", "export")
+
+
 def start_credit_forger(cluster: Cluster) -> subprocess.Popen[bytes]:
     """It claims credit for node 77."""
     token = cluster.issue_token("viewer", "--subject", "owner")

@@ -1,14 +1,25 @@
 #include "apps/server/history_witness.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "apps/server/periodic_thread.h"
+#include "base/key_text.h"
 
 namespace fogrelay::server {
+namespace {
 
-HistoryWitness::HistoryWitness(const std::filesystem::path& state_directory)
-    : edge_times_(state_directory / "edge_history_times"),
-      scheduler_times_(state_directory / "scheduler_history_times"),
+std::string format_file_name(Role role, const KeyRing& keys) {
+  return fmt::format("{}_history_times.{:.16}", get_role_name(role),
+                     format_key(keys.get_generations().front().certificate.server_public_key));
+}
+
+}  // namespace
+
+HistoryWitness::HistoryWitness(const std::filesystem::path& state_directory, const KeyRing& keys)
+    : edge_times_(state_directory / format_file_name(Role::edge, keys)),
+      scheduler_times_(state_directory / format_file_name(Role::scheduler, keys)),
       write_thread_(start_periodic_thread(1s, [this] { write_files(); })) {}
 
 HistoryWitness::~HistoryWitness() {

@@ -6,12 +6,14 @@
 
 #include "apps/admin/admin_target.h"
 #include "apps/fleet/history_times.h"
+#include "wire/key_ring.h"
 
 namespace fogrelay::server {
 
 class HistoryWitness {
  public:
-  explicit HistoryWitness(const std::filesystem::path& state_directory);
+  // Each cluster secret has its own files, because a reused machine has seen other sites.
+  HistoryWitness(const std::filesystem::path& state_directory, const KeyRing& keys);
   ~HistoryWitness();
 
   // Makes `target` record the times, and serve them by role name. *this must outlive the run.

@@ -316,7 +316,7 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   report_browser_limits(file.config.tracks, ingest, loop);
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
   add_encoder_controls(target, ingest, preferred_encoders);
-  HistoryWitness history_witness{file.host.state_directory};
+  HistoryWitness history_witness{file.host.state_directory, *file.config.keys};
   history_witness.extend_target(target);
   std::vector<Address> other_origins = file.config.origins;
   const Address own_address = file.config.origins[file.config.origin_index];
