@@ -248,8 +248,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                                                                        : saturation_delay_ratio);
   // The delay that a switch has left is no evidence while it shrinks.
   min_playback_delay_ = std::min(min_playback_delay_, input.playback_delay);
+  // Each released chunk lowers the delay a little, which must not abort a test.
+  const Duration lead_time = confirmation_duration * (state_ == State::confirming ? 2 : 1);
   if ((sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) && !has_heavy_loss) ||
-      input.playback_delay + confirmation_duration < late_delay ||
+      input.playback_delay + lead_time < late_delay ||
       input.playback_delay <= min_playback_delay_ + input.chunk_interval) {
     return false;
   }
