@@ -55,6 +55,8 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   StartSelector& start = get_current().get_start();
   if (start.get_playback_position() < offer.end_sequence) start.search_keyframe(now);
   get_current().set_end_sequence(now, offer.end_sequence);
+  // Nothing would release an earlier keyframe that the previous track still holds.
+  get_assembler().hold_keyframes(offer.end_sequence);
   append_segment(now, offer.status.track_id, offer.status.start_sequence);
   get_assembler().set_paused(true);
   get_current().get_start().record_switch(offer.status.start_sequence);
