@@ -732,6 +732,7 @@ class PlayerRecorder final : public SenderRecorder {
     if (update.ticket && process_->supply.is_subscription_live(update.session_id))
       process_->history.add_event({now, PlayerEventKind::fog_silent, fog, update.session_id});
     process_->supply.add_subscription_update(now, fog, update);
+    if (update.ticket && update.ticket->track_id == process_->track) check_offer_refusal(now);
     if (update.is_leaving) {
       trace_event({.time = now, .event = "unsubscribe", .peer = fog, .value = update.session_id});
     }
