@@ -59,8 +59,8 @@ class SwitchRecorder final : PlayerOutput {
     timeline_.get_assembler().cancel_start();
     timeline_.get_current().get_start().record_admission(SequenceNumber::from_parts(1, 10));
   }
-  void hold_keyframe() {
-    timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
+  void hold_keyframe(std::uint32_t index = end_index) {
+    timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, index));
   }
   void switch_track(bool has_gap, std::uint32_t later_chunk_count = 0, Duration start_age = {},
                     Duration rtt = 10ms) {
@@ -125,6 +125,16 @@ class SwitchRecorder final : PlayerOutput {
   Timeline timeline_{cluster_, hooks_, network_, random_, log_};
   std::string events_;
 };
+
+TEST(TimelineTest, SwitchAtALaterKeyframeReleasesTheHeldOne) {
+  SwitchRecorder recorder;
+  recorder.hold_keyframe(10);
+  for (const std::uint32_t index : {10, 11, 12}) recorder.deliver_chunk(old_track, index);
+  recorder.switch_track(/*has_gap=*/false);
+  recorder.deliver_chunk(new_track, new_start_index);
+  recorder.run_for(100ms);
+  EXPECT_EQ(recorder.get_events(), " track:1 1:10 1:11 1:12 track:2 2:50");
+}
 
 TEST(TimelineTest, ExitAfterALateChunkReportsAGap) {
   SwitchRecorder recorder;
