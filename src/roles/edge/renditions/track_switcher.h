@@ -44,10 +44,9 @@ class TrackSwitcher {
   // follows at the next one.
   void offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                         std::uint64_t stream_id);
-  // Call in each tick. While many players lose fog nodes, it offers every player the lowest
-  // rendition at each recent keyframe, which the player then holds for longer. Once the edge lacks
-  // the capacity for the loss, the offers refuse further direct stripes, and a player that lacks
-  // stripes takes one.
+  // Call in each tick. While the edge lacks the capacity for a loss of fog nodes, it offers every
+  // player the lowest rendition at each recent keyframe, and with that refuses further direct
+  // stripes. A player keeps these offers, and takes one once it lacks stripes.
   void offer_step_downs(TimePoint now);
   // True if offer_step_downs has named a keyframe from `sequence` on, which must be set, and its
   // refusal is in force.
@@ -107,8 +106,7 @@ class TrackSwitcher {
   std::map<TrackId, MissingEnd> missing_ends_;
   // By PeerIndex, during a request surge: the keyframe of the latest offer of offer_step_downs.
   std::vector<SequenceNumber> step_down_sequences_;
-  bool is_refusing_ = false;                    // The latest offers had a refusal.
-  TimePoint refusal_end_time_ = infinite_past;  // Of the latest offer with a refusal.
+  TimePoint refusal_end_time_ = infinite_past;  // Of the latest offer of offer_step_downs.
   PeerIndex step_down_slice_index_ = 0;
   ByteRate spare_rate_;
   TimePoint switching_end_time_ = infinite_past;

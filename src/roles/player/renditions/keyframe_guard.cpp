@@ -9,21 +9,16 @@ constexpr Duration guard_duration = 60s;
 // These bound the age of a held keyframe, as shares of the playout deadline. The first is a delay
 // of every interval, so it covers only the time that a player needs to notice a silent source.
 constexpr double max_calm_age_ratio = 0.25;
-constexpr double max_alert_age_ratio = 0.72;
 constexpr double max_risk_age_ratio = 0.8;
-
-double get_max_age_ratio(FailureEvidence evidence) {
-  if (evidence == FailureEvidence::none) return max_calm_age_ratio;
-  return evidence == FailureEvidence::alert ? max_alert_age_ratio : max_risk_age_ratio;
-}
 
 }  // namespace
 
 void KeyframeGuard::handle_hold_request(TimePoint now) { end_time_ = now + guard_duration; }
 
 void KeyframeGuard::update_hold(const HeldKeyframe& keyframe) {
+  const double max_age_ratio = keyframe.is_at_risk ? max_risk_age_ratio : max_calm_age_ratio;
   if (keyframe.has_ready_successor ||
-      keyframe.age > scale_duration(playout_deadline_, get_max_age_ratio(keyframe.evidence))) {
+      keyframe.age > scale_duration(playout_deadline_, max_age_ratio)) {
     first_sequence_ = keyframe.sequence.get_next();
   }
 }

@@ -2,24 +2,16 @@
 // commits the player to its whole interval. See journal/step-down-on-refusal.md.
 #pragma once
 
-#include "base/stripes.h"
 #include "base/units.h"
 #include "wire/track.h"
 
 namespace fogrelay::player {
 
-// The player's evidence that it may have to replace a held keyframe.
-enum class FailureEvidence : std::uint8_t {
-  none,
-  alert,            // The edge has offered a replacement, or the player is losing sources.
-  missing_stripes,  // The player would skip if its supply stayed as it is.
-};
-
 struct HeldKeyframe {
   SequenceNumber sequence;
   Duration age{};                    // Since it reached the origin.
   bool has_ready_successor = false;  // A later keyframe is ready, and can be replaced instead.
-  FailureEvidence evidence{};
+  bool is_at_risk = false;           // The player would skip if its supply stayed as it is.
 };
 
 class KeyframeGuard {
@@ -28,7 +20,7 @@ class KeyframeGuard {
 
   // Call for each EdgeStatus::should_hold_keyframes of the home edge.
   void handle_hold_request(TimePoint now);
-  // Ends the hold of `keyframe` once its evidence justifies no greater age.
+  // Ends the hold of `keyframe` once it has reached its maximum age.
   void update_hold(const HeldKeyframe& keyframe);
   void change_track() { first_sequence_ = {}; }
 

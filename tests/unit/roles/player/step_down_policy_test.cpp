@@ -79,16 +79,14 @@ bool is_held(const HeldKeyframe& keyframe) {
   return guard.get_first_sequence() <= keyframe.sequence;
 }
 
-TEST(KeyframeGuardTest, OnlyEvidenceOfAFailureExtendsTheHold) {
+TEST(KeyframeGuardTest, OnlyMissingStripesExtendTheHold) {
   const SequenceNumber sequence{42};
   EXPECT_TRUE(is_held({.sequence = sequence, .age = 300ms}));
   EXPECT_FALSE(is_held({.sequence = sequence, .age = 550ms}));
-  for (const auto evidence : {FailureEvidence::alert, FailureEvidence::missing_stripes}) {
-    EXPECT_TRUE(is_held({.sequence = sequence, .age = 1300ms, .evidence = evidence}));
-    EXPECT_FALSE(is_held({.sequence = sequence, .age = 1650ms, .evidence = evidence}));
-    EXPECT_FALSE(is_held(
-        {.sequence = sequence, .age = 1100ms, .has_ready_successor = true, .evidence = evidence}));
-  }
+  EXPECT_TRUE(is_held({.sequence = sequence, .age = 1300ms, .is_at_risk = true}));
+  EXPECT_FALSE(is_held({.sequence = sequence, .age = 1650ms, .is_at_risk = true}));
+  EXPECT_FALSE(is_held(
+      {.sequence = sequence, .age = 1100ms, .has_ready_successor = true, .is_at_risk = true}));
 }
 
 }  // namespace
