@@ -54,7 +54,6 @@ class RepairScheduler {
   [[nodiscard]] bool awaits_batch() const;
   // True if the request can wait for a token of the budget without risk to its chunk.
   [[nodiscard]] bool can_defer_request(TimePoint now, const PlannedRepair& planned) const;
-  [[nodiscard]] Duration estimate_age(TimePoint now, const ChunkTiming& timing) const;
   // Sends all planned requests or none, so that they share their datagrams.
   void send_requests(TimePoint now);
   [[nodiscard]] std::uint32_t count_outstanding_stripes(TimePoint now) const;

@@ -133,23 +133,6 @@ TEST_F(BatchedRepairTest, DefaultIntervalBatchesLossesWithinHalfASecond) {
   EXPECT_LT(player.max_delay, 500ms);
 }
 
-TEST_F(BatchedRepairTest, OnlyTheRequestForALateChunkHasASpareStripe) {
-  for (const auto& [access_delay, expected_count] : {std::pair{5ms, 1U}, {200ms, 2U}}) {
-    TestNode& player = cluster.emplace(Settings{}, 100, 0, 2).add_player(/*is_edge_only=*/true);
-    player.access_delay = access_delay;
-    cluster->run_for(10s);
-    player.filter_datagram = drop_stripe_of_every_third_chunk;
-    std::uint32_t max_count = 0;
-    player.observe_message = [&](const ControlMessage& message) {
-      if (const RepairRequest* repair = find_repair_request(message))
-        max_count = std::max(max_count, count_stripes(repair->requests.front().mask));
-    };
-    cluster->run_for(3s);
-    EXPECT_EQ(max_count, expected_count);
-    cluster.reset();
-  }
-}
-
 TEST_F(BatchedRepairTest, ZeroIntervalRequestsEachLossAtOnce) {
   TestNode& player = add_playing_player({.repair_interval = 0us});
   player.max_delay = {};
