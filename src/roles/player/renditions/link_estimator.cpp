@@ -278,9 +278,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     const bool is_exclusive =
         sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
         input.playback_delay < deadline * 3 / 4;
-    record_congestion(now,
-                      std::max(min_rate, is_exclusive ? sample.peak_rate : sample.received_rate),
-                      sample.peak_rate, false);
+    Bitrate rate = is_exclusive ? sample.peak_rate : sample.received_rate;
+    // Its own repairs can give a viewer most of a shared line, whose queue then drops its stream.
+    if (has_heavy_loss) rate = std::min(rate, get_wire_rate(input.current_rate));
+    record_congestion(now, std::max(min_rate, rate), sample.peak_rate, false);
   } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
