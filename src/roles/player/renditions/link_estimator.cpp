@@ -37,6 +37,8 @@ constexpr double min_unchanged_rate_ratio = 0.9;  // To the estimate.
 // Jitter and WebRTC's own packets make a queue of only the player's own packets measure less
 // than 1.
 constexpr double min_own_queue_share = 0.6;
+// A browser hides its handshakes from the player. Four of them in a second take about this much.
+constexpr Bitrate max_handshake_rate{60'000};
 constexpr Duration catch_up_duration = 3s;
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
@@ -304,7 +306,8 @@ Bitrate LinkEstimator::compute_min_rate(const LinkInput& input, const LinkSample
     min_rate = std::max(min_rate, std::min(estimate, sample.peak_rate));
   // The window keeps catch-up from displacing live stripes, so their loss has another cause.
   const bool loses_live_stripes = input.supplied_count > 0 && sample.loss >= min_loss;
-  if (!loses_live_stripes && drain_rate > scale_rate(estimate, min_own_queue_share))
+  const Bitrate own_rate{drain_rate.bits_per_second + max_handshake_rate.bits_per_second};
+  if (!loses_live_stripes && own_rate > scale_rate(estimate, min_own_queue_share))
     min_rate = std::max(min_rate, get_retained_rate(sample, sample.peak_rate));
   return min_rate;
 }
