@@ -83,6 +83,8 @@ line skipped in none of 16 trials, and in 1 to 6 with intermediate versions.
 | Four long round trips are a standing queue | On a line of 0.8 Mbps one chunk fills the queue for 250 ms, so the queue must outlast a chunk |
 | A train that fails means a policer | Edges also refuse it to a player that lossy fog nodes have made use up its repairs. That lowered players in 7 of 8 seeds of a test, and in none once bursts and direct stripes counted |
 | A viewer that is on time needs no verdict | Its repairs kept the queue of a shared line full, at 50% loss, and starved the other viewer |
+| A test may end as soon as playback is less late | Each released chunk lowers the delay a little. That aborted a policer's train, and the verdict came 0.4 s later. With a margin, 80 trials at 3 Mbps skip 2 chunks instead of 17; at 1.8 Mbps nothing changes (216 against 192) |
+| A viewer that receives most of the peak has the line to itself | With early repairs it took 7 of 7.5 Mbps for a stream of 4, at 50% loss, and its estimate rose. A queue that drops 30% of the live stripes now always lowers it. Two viewers on one line skip in 2 of 48 trials instead of 4 |
 
 ## Not solved
 

@@ -68,9 +68,12 @@ These are simulator runs of the test's scenario. Every row but the first counts 
 Twelve seeds cannot rank the single changes. The cases in which an estimate fell by over a tenth can: 43 in 24 seeds with the first three changes, and 10 in 36 with all four.
 The rule of 60% made two viewers on one line skip in 3 of 16 trials, because the one with the higher rendition owns most of their queue.
 
+On later code, 2 of 12 seeds lowered a viewer again, one second after its first switch. The peak was unchanged, but only 46 and 55% of the queue seemed to be the
+player's own, because a browser hides its handshakes. That share now allows 60 kbps for them, and 24 seeds break none of these rules. All this tuning used seeds 1 to 36.
+
 **Cost.** A player on such a line hears of an offer or a new chunk up to 0.4 s later. Above 2.2 Mbps no interval changes.
 
 **Still open.** A quarter of these viewers still fail `player_not_playing` at some time, mostly after the join. That is the known issue of
 `random-narrow-line`.
 
-**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` allows none of its 12 seeds to fail. Each change has a unit test in `link_estimator_test.cpp`.
+**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` allows none of its 12 seeds to fail. Each of the four changes has a unit test in `link_estimator_test.cpp`.
