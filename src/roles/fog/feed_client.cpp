@@ -12,7 +12,8 @@ constexpr Duration min_break_duration = 2s;
 constexpr Duration refusal_duration = 2s;
 
 constexpr Duration min_repair_interval = 30ms;
-constexpr std::size_t max_request_count = 40;  // Fits in one message.
+constexpr Duration min_substitute_interval = 100ms;  // The edge then lacks CPU time.
+constexpr std::size_t max_request_count = 40;        // Fits in one message.
 constexpr std::uint32_t max_unfed_status_count = 6;
 
 }  // namespace
@@ -254,6 +255,11 @@ void FeedClient::set_stripe_indices(TimePoint now, const Bytes& stripe_indices) 
 void FeedClient::request_extensions(TimePoint now) {
   next_timeout_ =
       std::min(next_timeout_, edges_.get_current().expedite_request(now, min_repair_interval));
+}
+
+void FeedClient::request_substitutes(TimePoint now) {
+  next_timeout_ =
+      std::min(next_timeout_, edges_.get_current().expedite_request(now, min_substitute_interval));
 }
 
 void FeedClient::request_probe(TimePoint now) {

@@ -44,6 +44,8 @@ class FeedClient {
   void set_stripe_indices(TimePoint now, const Bytes& stripe_indices);
   // Sends the extensions of FeedTracks soon. One update covers the subscribers of several ms.
   void request_extensions(TimePoint now);
+  // Sends the substitute requests of FeedTracks soon.
+  void request_substitutes(TimePoint now);
   // Measures the uplink's queue again soon.
   void request_probe(TimePoint now);
   void send_probe(TimePoint now) { send_update(now, edges_.get_current(), true); }

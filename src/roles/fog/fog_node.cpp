@@ -74,8 +74,9 @@ class FogNodeImpl final : public FogNode {
         forwarder_.add_retransmissions(now, *request);
       }
       if (const std::optional<Backfill> backfill = table_.take_backfill()) send_backfill(*backfill);
-      forwarder_.add_substitutes(now, table_.take_substitutes(), tracks_.get_substitute_requests());
-      if (!tracks_.get_substitute_requests().empty()) feed_.request_extensions(now);
+      if (forwarder_.add_substitutes(now, table_.take_substitutes(),
+                                     tracks_.get_substitute_requests()))
+        feed_.request_substitutes(now);
       if (tracks_.get_tracks().size() > 1) update_feed();  // A player may have switched.
       report_free_slots();
     } else if (const auto feed = feed_.handle_datagram(now, source, datagram)) {

@@ -160,21 +160,24 @@ SequenceNumber Forwarder::add_backfill(TimePoint now, const Backfill& backfill) 
   return missing_sequence;
 }
 
-void Forwarder::add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
+bool Forwarder::add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
                                 std::vector<SubstituteRequest>& fetch_requests) {
-  if (substitutes.requests.size() > max_substitute_request_count) return;
+  if (substitutes.requests.size() > max_substitute_request_count) return false;
+  bool is_fetch_urgent = false;
   for (const SubstituteRequest& request : substitutes.requests) {
     const Subscriber& subscriber = table_.get_subscribers()[substitutes.subscriber_index];
     if (subscriber.retransmit_time > now ||
         !subscriber.find_substitute_session(request.track_id, request.stripe_index)) {
       continue;
     }
-    substitutes_.add_request(now, *tracks_.find_track(request.track_id), request,
-                             {substitutes.subscriber_index, subscriber.stripe_index,
-                              request.track_id != subscriber.track_id},
-                             fetch_requests);
+    is_fetch_urgent |=
+        substitutes_.add_request(now, *tracks_.find_track(request.track_id), request,
+                                 {substitutes.subscriber_index, subscriber.stripe_index,
+                                  request.track_id != subscriber.track_id},
+                                 fetch_requests);
     next_timeout_ = std::min(next_timeout_, now);
   }
+  return is_fetch_urgent;
 }
 
 // A subscriber can draw the longest backlog at once. In the long run it gets a quarter more than

@@ -29,9 +29,9 @@ class Forwarder {
   // Queues the stripes that the subscriber has missed. Returns the first chunk up to the track's
   // latest one of which the node lacks a stripe, or an unset number.
   [[nodiscard]] SequenceNumber add_backfill(TimePoint now, const Backfill& backfill);
-  // Adds the stripes that the node must fetch from its edge to `fetch_requests`.
-  void add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
-                       std::vector<SubstituteRequest>& fetch_requests);
+  // See SubstituteQueue::add_request.
+  [[nodiscard]] bool add_substitutes(TimePoint now, const SubscriberSubstitutes& substitutes,
+                                     std::vector<SubstituteRequest>& fetch_requests);
   // Sends what the upload limit allows.
   void send_stripes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }

@@ -35,8 +35,8 @@ class SubstituteQueue {
     std::uint8_t primary_index = 0;
     bool has_left_track = false;
   };
-  // Adds the stripes that the node must fetch to `fetch_requests`.
-  void add_request(TimePoint now, const FeedTrack& track, const SubstituteRequest& request,
+  // Adds the stripes that the node must fetch to `fetch_requests`. Returns true if they are urgent.
+  bool add_request(TimePoint now, const FeedTrack& track, const SubstituteRequest& request,
                    const Requester& requester, std::vector<SubstituteRequest>& fetch_requests);
   void record_arrival(const StripeHeader& header);
   // Calls send_stripe(job, subscriber_index) for the stored stripes of the chunks that arrived by

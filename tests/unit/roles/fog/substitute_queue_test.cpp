@@ -65,8 +65,15 @@ TEST_F(SubstituteQueueTest, FetchesUpToTheLatestChunkOnceForAllSubscribers) {
   fetch_requests.clear();
   add_request(start_time + 50ms, 1, 104, 0b1011);
   EXPECT_THAT(fetch_requests, IsEmpty());
-  add_request(start_time + 500ms, 1, 109, 1);  // The first fetch has timed out.
+  add_request(start_time + 700ms, 1, 109, 1);  // The first fetch has timed out.
   EXPECT_EQ(fetch_requests.size(), 1);
+}
+
+TEST_F(SubstituteQueueTest, RequestForAStoredStripePrefetchesTheLaterChunks) {
+  store_substitute(104);
+  add_request(start_time, 0, 104, 1);
+  ASSERT_EQ(fetch_requests.size(), 1);
+  EXPECT_EQ(fetch_requests[0].first_sequence.value, 105);
 }
 
 TEST_F(SubstituteQueueTest, SendsStoredStripesOldestFirstAndEachOnce) {
