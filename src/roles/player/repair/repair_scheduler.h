@@ -44,6 +44,8 @@ class RepairScheduler {
   // Adds the stripes of a due chunk that will leave their sources' backlogs before the deadline.
   // Returns false if there is none.
   bool add_scheduled_stripes(TimePoint now, ChunkRepair& repair) const;
+  // True if the player has a lower rendition to step down to, or has just stepped down.
+  [[nodiscard]] bool can_free_fog_upload() const;
   // For the previous track, and for the oldest chunks of the current one in a request surge.
   void request_substitutes(TimePoint now, ChunkRepair& repair);
   void remove_timed_out(TimePoint now, PendingChunk& chunk);
