@@ -250,7 +250,7 @@ def test_cpu_limit_of_the_origin_delays_its_input_and_loses_none(tmp_path):
     event = 'at_s = 4\nkind = "cpu_limit"\nrole = "origin"\nperiod_ms = 1000\n'
     exit_code, report = run_bench(tmp_path, write_scenario(tmp_path, event), "--mode", "sim")
     assert (exit_code, report["origin_gap_ms"]) == (0, 0)
-    assert report["timeline"][5]["p99_ms"] > report["timeline"][3]["p99_ms"] + 100
+    assert report["timeline"][5]["p99_ms"] > report["timeline"][2]["p99_ms"] + 370
 
 
 def test_rendition_outage_leaves_a_gap_in_one_track(tmp_path):

@@ -457,11 +457,15 @@ void PlayerService::run_tick(TimePoint now) {
   check_access_slice(now);
   follow_matches(now);
   const Ledger& ledger = context_.ledger;
-  context_.surge.run_tick(now, {.player_count = ledger.get_lease_count(),
-                                .playing_rate = ledger.get_rates().playing,
-                                .needed_rate = ledger.get_load() + ledger.get_rates().unfilled,
-                                .capacity = ledger.get_capacity(),
-                                .backlog = context_.get_excess_backlog()});
+  // A lack of bandwidth justifies a surge only by its step downs. Its pacing alone costs repairs.
+  context_.surge.run_tick(
+      now, context_.tracks.has_ladder()
+               ? EdgeDemand{.player_count = ledger.get_lease_count(),
+                            .playing_rate = ledger.get_rates().playing,
+                            .needed_rate = ledger.get_load() + ledger.get_rates().unfilled,
+                            .capacity = ledger.get_capacity(),
+                            .backlog = context_.get_excess_backlog()}
+               : EdgeDemand{.player_count = ledger.get_lease_count()});
   switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
