@@ -32,6 +32,21 @@ ByteRate get_catch_up_rate(const Ledger& ledger, bool is_short) {
                   rates.unfilled + later_rate - idle_fog_rate);
 }
 
+EdgeDemand describe_demand(const EdgeContext& context) {
+  const Ledger& ledger = context.ledger;
+  ByteRate lowerable_rate;
+  for (const auto& [id, track] : context.tracks.get_tracks()) {
+    if (!track.has_live_stream() || &track == track.stream->renditions.back()) continue;
+    lowerable_rate += ledger.get_stripe_rate(id) * data_stripe_count * ledger.get_lease_count(id);
+  }
+  return {.player_count = ledger.get_lease_count(),
+          .playing_rate = ledger.get_rates().playing,
+          .lowerable_rate = lowerable_rate,
+          .needed_rate = ledger.get_load() + ledger.get_rates().unfilled,
+          .capacity = ledger.get_capacity(),
+          .backlog = context.get_excess_backlog()};
+}
+
 const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
   return update.stream_name.empty() && !config.stream_names.empty() ? config.stream_names.front()
                                                                     : update.stream_name;
@@ -456,16 +471,7 @@ void PlayerService::run_tick(TimePoint now) {
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   check_access_slice(now);
   follow_matches(now);
-  const Ledger& ledger = context_.ledger;
-  // A lack of bandwidth justifies a surge only by its step downs. Its pacing alone costs repairs.
-  context_.surge.run_tick(
-      now, context_.tracks.has_ladder()
-               ? EdgeDemand{.player_count = ledger.get_lease_count(),
-                            .playing_rate = ledger.get_rates().playing,
-                            .needed_rate = ledger.get_load() + ledger.get_rates().unfilled,
-                            .capacity = ledger.get_capacity(),
-                            .backlog = context_.get_excess_backlog()}
-               : EdgeDemand{.player_count = ledger.get_lease_count()});
+  context_.surge.run_tick(now, describe_demand(context_));
   switcher_.offer_step_downs(now);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.

@@ -88,11 +88,13 @@ struct SiteInCut {
       for (int index = 0; index < player_count / 100; ++index)
         detector.add_input_delay(backlog / 4);
       missing_count += stripe_count / tick_count;
-      detector.run_tick(now, {.player_count = player_count,
-                              .playing_rate = stripe_rate * player_count * data_stripe_count,
-                              .needed_rate = stripe_rate * player_count * (0.8 + missing_count),
-                              .capacity = stripe_rate * player_count * 2,
-                              .backlog = backlog});
+      detector.run_tick(
+          now, {.player_count = player_count,
+                .playing_rate = stripe_rate * player_count * data_stripe_count,
+                .lowerable_rate = stripe_rate * player_count * data_stripe_count * lowerable_share,
+                .needed_rate = stripe_rate * player_count * (0.8 + missing_count),
+                .capacity = stripe_rate * player_count * 2,
+                .backlog = backlog});
       has_lacked_capacity |= detector.lacks_capacity(now);
     }
   }
@@ -100,7 +102,8 @@ struct SiteInCut {
   TimePoint now{100s};
   SurgeDetector detector{1};
   int large_node_quarter_count = 0;  // The part of the losses that one node causes.
-  double missing_count = 0;          // For each player.
+  double lowerable_share = 1;
+  double missing_count = 0;  // For each player.
   bool has_lacked_capacity = false;
 };
 
@@ -131,6 +134,13 @@ TEST(SurgeDetectorTest, LossBeyondTheBandwidthIsShortageBeforeAnyBacklog) {
   SiteInCut site;
   site.run_cut(4, 100ms);
   EXPECT_TRUE(site.has_lacked_capacity);
+}
+
+TEST(SurgeDetectorTest, AudienceOnTheLowestRenditionIsNotRefusedAsAWhole) {
+  SiteInCut site;
+  site.lowerable_share = 0.1;
+  site.run_cut(4, 100ms);
+  EXPECT_FALSE(site.has_lacked_capacity);
 }
 
 TEST(SurgeDetectorTest, ShortageEndsSoonAfterStalledSourcesReturn) {
