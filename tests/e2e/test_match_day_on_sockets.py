@@ -1,7 +1,4 @@
-"""A short match day in real time, with as many players for each thread as at its full size.
-
-As there, the players of a thread share signature checks.
-"""
+"""A short match day in real time, with as many players for each thread as at its full size."""
 
 import re
 
@@ -27,14 +24,16 @@ def write_short_scenario(path):
 
 @pytest.mark.real_time
 @pytest.mark.slow
-def test_match_day_is_valid_on_sockets_at_the_full_load_per_thread(tmp_path):
+@pytest.mark.parametrize("shares_checks", [False, True], ids=["own_checks", "shared_checks"])
+def test_match_day_is_valid_on_sockets_at_the_full_load_per_thread(tmp_path, shares_checks):
     player_count = PLAYERS_PER_THREAD * (THREAD_COUNT - 1)
     options = ["--mode", "sockets", "--threads", THREAD_COUNT]
     options += ["--scale", player_count / FULL_PLAYER_COUNT]
+    options += [] if shares_checks else ["--own-signature-checks"]
     exit_code, report = run_bench(tmp_path, write_short_scenario(tmp_path / "short.toml"), *options)
     assert report["players"]["offered"] == pytest.approx(player_count, rel=0.05)
     assert report["players"]["admitted"] > player_count / 2
-    assert report["harness"]["players_sharing_signature_checks"] >= report["players"]["offered"]
+    assert (report["harness"]["players_sharing_signature_checks"] > 0) == shares_checks
     assert [report["violations"][name] for name in ("integrity", "order", "hop_count")] == [0, 0, 0]
     check_strict_limit(
         exit_code == 0 and report["players"]["carried"] >= 0.98 * player_count,

@@ -144,6 +144,10 @@ void add_bench_command(CLI::App& app, int& exit_code) {
       ->add_option("--start-dilation", arguments->options.sockets.start_dilation,
                    "The dilation up to time 0; it rises to --time-dilation at the last join")
       ->check(CLI::Range(1.0, 1000.0));
+  command
+      ->add_flag("--own-signature-checks", arguments->options.sockets.has_own_signature_checks,
+                 "With --mode sockets, each player checks each signature even if threads are few")
+      ->excludes("--time-dilation");
   command->add_option("--set", run.setting_assignments, "KEY=VALUE: overrides a system setting")
       ->allow_extra_args(false);
   command->add_option("--trace", run.trace_directory, "Writes the full record to this directory");

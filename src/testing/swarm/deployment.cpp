@@ -117,7 +117,7 @@ Deployment::Deployment(const harness::RunPlan& plan, SocketsOptions sockets_opti
       static_cast<std::uint32_t>(world.get_nodes(Role::fog).empty() || thread_count == 2
                                      ? 0
                                      : std::lround(thread_count * fog_share));
-  shares_signature_checks = plan.options.time_dilation == 1 &&
+  shares_signature_checks = !options.has_own_signature_checks && plan.options.time_dilation == 1 &&
                             get_stream_mbps(plan) > max_unshared_stream_mbps * host_count *
                                                         (thread_count - fog_thread_count);
   const bool has_local_traffic =

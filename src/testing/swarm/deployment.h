@@ -27,6 +27,9 @@ struct SocketsOptions {
   // See DilationRamp. It saves a seventh of million.toml's time. It is not set by default, because
   // the first seconds of other scenarios can be their busiest; see journal/sockets-cpu.md.
   std::optional<double> start_dilation;
+  // Keeps Deployment::shares_signature_checks false. Players then need 40% more CPU time, which 32
+  // cores lack for match day's full size. Set it to measure them; see journal/sockets-cpu.md.
+  bool has_own_signature_checks = false;
 };
 
 class Deployment {
