@@ -28,6 +28,8 @@ enum class OriginClientKind : std::uint8_t {
 struct CapacityBalance {
   Bitrate shortfall_rate;  // That admitted players lack, and that other edges may have to supply.
   Bitrate spare_rate;      // That no admitted player may claim.
+  Bitrate skipping_rate;   // The part of shortfall_rate for the players of an overloaded edge.
+  Bitrate idle_rate;       // Of the egress, whoever may claim it. At least spare_rate, or 0.
 };
 
 // Client to origin: renews the subscription to one track, and asks for its OriginStatus.

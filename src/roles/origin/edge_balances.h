@@ -43,7 +43,11 @@ class EdgeBalances {
     sum_time_ = now;
     for (const auto& [edge, report] : reports_) {
       add_rate(sum_.shortfall_rate, report.balance.shortfall_rate);
-      if (now - report.time <= spare_lifetime) add_rate(sum_.spare_rate, report.balance.spare_rate);
+      add_rate(sum_.skipping_rate,
+               std::min(report.balance.skipping_rate, report.balance.shortfall_rate));
+      if (now - report.time > spare_lifetime) continue;
+      add_rate(sum_.spare_rate, report.balance.spare_rate);
+      add_rate(sum_.idle_rate, std::max(report.balance.idle_rate, report.balance.spare_rate));
     }
   }
 

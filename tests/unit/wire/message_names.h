@@ -134,7 +134,7 @@ BOOST_DESCRIBE_STRUCT(QuotaEntry, (), (account_id, byte_count))
 BOOST_DESCRIBE_STRUCT(QuotaTransfer, (), (entries))
 BOOST_DESCRIBE_STRUCT(DelayProbe, (), (send_time, receive_time))
 BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
-BOOST_DESCRIBE_STRUCT(CapacityBalance, (), (shortfall_rate, spare_rate))
+BOOST_DESCRIBE_STRUCT(CapacityBalance, (), (shortfall_rate, spare_rate, skipping_rate, idle_rate))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, balance, track_id, timeline_cursor, committed_rate,

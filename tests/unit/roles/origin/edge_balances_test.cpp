@@ -21,6 +21,17 @@ TEST(EdgeBalancesTest, SumsTheLatestReportOfEachEdge) {
   EXPECT_EQ(sum.spare_rate, Bitrate{9990});
 }
 
+TEST(EdgeBalancesTest, SpareRateOfAnEdgeWithoutAnIdleRateCountsAsIdle) {
+  EdgeBalances balances;
+  add_report(balances, 1, {.shortfall_rate = {300}, .skipping_rate = {200}});
+  add_report(balances, 2, {.spare_rate = {10}, .idle_rate = {500}});
+  add_report(balances, 3, {.spare_rate = {20}});  // Of release 0.4.0.
+  const CapacityBalance sum = balances.get_sum(start_time).value();
+  EXPECT_EQ(sum.skipping_rate, Bitrate{200});
+  EXPECT_EQ(sum.idle_rate, Bitrate{520});
+  EXPECT_EQ(balances.get_sum(start_time + 2s).value().idle_rate, Bitrate{});
+}
+
 TEST(EdgeBalancesTest, ShortfallOfASilentEdgeOutlastsItsSpareRate) {
   EdgeBalances balances;
   add_report(balances, 1, {{300}, {500}});
