@@ -110,7 +110,7 @@ class Ledger {
 
   // Call at each tick of the edge.
   void set_conditions(TimePoint now, const EdgeConditions& conditions);
-  // What switches in progress take only until their players have found fog nodes.
+  // What switches and joins in progress take only until their players have found fog nodes.
   void set_switching_rate(ByteRate rate) { switching_rate_ = rate; }
   // Raises may use this much of the reserve for a cut, because revocations would return it.
   void set_lent_reserve(ByteRate rate) { lent_reserve_ = rate; }
@@ -183,6 +183,8 @@ class Ledger {
   // The part of the system's fog supply that falls to this edge's players. They use any fog nodes,
   // so it does not depend on how many this edge feeds.
   [[nodiscard]] ByteRate get_player_supply() const { return rates_.supply * supply_ratio_; }
+  // The part of get_player_supply that is certainly idle.
+  [[nodiscard]] ByteRate get_idle_fog_rate() const;
   // What `fog_rate` more from fog nodes adds to the reserves for a cut and for repairs.
   [[nodiscard]] ByteRate get_growth_reserve(ByteRate fog_rate) const;
   // What the track's feeds would add if every node fed here carried it, up to `max_stripe_count`.
@@ -225,8 +227,6 @@ class Ledger {
   [[nodiscard]] ByteRate get_reserve(double cut_excess) const;
   [[nodiscard]] ByteRate get_steady_repair_reserve() const;
   [[nodiscard]] ByteRate get_waived_repair_reserve() const;
-  // The part of get_player_supply that is certainly idle.
-  [[nodiscard]] ByteRate get_idle_fog_rate() const;
   // An upper bound on what the players lack that may be unable to reach some fog nodes.
   [[nodiscard]] ByteRate get_restricted_rate() const;
   // The part of `lacking_rate` that fog nodes can be relied on to supply.

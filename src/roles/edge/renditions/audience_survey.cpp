@@ -7,6 +7,8 @@ namespace {
 
 // Players that ignore their offers would otherwise take all the capacity for switches.
 constexpr Duration decline_duration = 60s;
+// Of the reserve for a cut, as for a raise. See journal/kickoff-admission.md.
+constexpr double max_joining_share = 0.4;
 
 void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_rate,
                    SwitchCandidate candidate, AudienceSurvey& survey) {
@@ -98,8 +100,8 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
       if (session.is_streaming() && !session.is_searching)
         settled_rate = std::min(settled_rate, present_rate);
       survey.headroom += present_rate - settled_rate;
-      if (session.is_switching(now))
-        survey.switching_rate += clamp_to_positive(present_rate - clamp_to_positive(settled_rate));
+      (session.is_switching(now) ? survey.switching_rate : survey.joining_rate) +=
+          clamp_to_positive(present_rate - clamp_to_positive(settled_rate));
     }
     if (session.next_track != nullptr)
       survey.add_switch(session, switcher.get_pending_rate(peer), edge_share);
@@ -113,6 +115,8 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
                    .source_count = session.source_count},
                   survey);
   }
+  survey.joining_rate = std::min(
+      {survey.joining_rate, ledger.get_idle_fog_rate(), ledger.get_reserve() * max_joining_share});
   for (std::vector<SwitchCandidate>* list : {&survey.lowered, &survey.raisable, &survey.raised}) {
     std::ranges::sort(*list, {}, [](const SwitchCandidate& candidate) {
       return std::tuple{candidate.track->mean_rate, candidate.edge_share, candidate.direct_count,

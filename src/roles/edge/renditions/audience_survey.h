@@ -29,6 +29,9 @@ struct AudienceSurvey {
   std::vector<SwitchCandidate> raised;
   ByteRate headroom;
   ByteRate switching_rate;  // That switches take from the edge only until they have ended.
+  // The same for new players until they have fog nodes, as far as the reserve for a cut may cover
+  // it.
+  ByteRate joining_rate;
   ByteRate playing_change;  // By the pending switches.
   ByteRate revoked_rate;    // Of the targets of those that go down.
   ByteRate revocable_rate;  // That players have above their entitlements.
@@ -42,10 +45,10 @@ struct AudienceSurvey {
 
   // `reserved_rate` is what the pending switch of `session` has reserved.
   void add_switch(const EdgeSession& session, ByteRate reserved_rate, double edge_share);
-  // The part of switching_rate that joins may take. A switch may find no fog slots and keep its
-  // direct stripes, and then only a revocation can return them.
+  // What further joins may take of switching_rate and joining_rate. A switch may find no fog slots
+  // and keep its direct stripes, and then only a revocation can return them.
   [[nodiscard]] ByteRate get_temporary_rate() const {
-    return std::min(switching_rate, revocable_rate);
+    return std::min(switching_rate, revocable_rate) + joining_rate;
   }
   // True if `candidate` is at least two renditions below a raised player.
   [[nodiscard]] bool is_far_below(const SwitchCandidate& candidate) const {

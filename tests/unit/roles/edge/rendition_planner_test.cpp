@@ -90,6 +90,22 @@ class RenditionPlannerTest : public testing::Test {
     return switch_count;
   }
 
+  // Returns by how much a plan raises the headroom once `count` players have just been admitted.
+  [[nodiscard]] ByteRate measure_joining_rate(PeerIndex count, JoinClass join_class) {
+    ledger.set_switching_rate({});
+    for (PeerIndex peer = 0; peer < player_count; ++peer) {
+      EdgeSession& session = sessions.get_session(peer);
+      session.switch_time = now;
+      session.join_class = peer < count ? join_class : JoinClass::cone;
+      session.is_searching = peer < count;
+      session.fog_stripe_count = peer < count ? 0 : data_stripe_count;
+      sessions.update_reservations(now, peer);
+    }
+    const ByteRate headroom = ledger.get_headroom();
+    plan_switches();
+    return ledger.get_headroom() - headroom;
+  }
+
   TimePoint now{100s};
   RecordingNetwork network;
   IdleListener listener;
@@ -108,6 +124,16 @@ TEST_F(RenditionPlannerTest, AFewLoweredAndStarvedPlayersOfOtherEdgesStopNoRaise
   plan_switches(/*remote_lowered_count=*/7, /*remote_blocked_count=*/3);
   EXPECT_EQ(count_switches(high_id, middle_id), 0);
   EXPECT_GT(count_switches(middle_id, high_id), 0);
+}
+
+TEST_F(RenditionPlannerTest, JoinsThatWillFindFogNodesShareAPartOfTheReserveForACut) {
+  const ByteRate stream_rate = context.tracks.find_track(middle_id)->get_stream_rate();
+  EXPECT_GT(measure_joining_rate(2, JoinClass::cone), stream_rate);
+  const ByteRate rate_of_many = measure_joining_rate(40, JoinClass::cone);
+  EXPECT_NEAR(rate_of_many / ledger.get_reserve(), 0.4, 0.01);
+  EXPECT_LT(measure_joining_rate(2, JoinClass::fog_unreachable), stream_rate / 4);
+  set_fog_supply(125);  // The other players need 119 streams of it.
+  EXPECT_LT(measure_joining_rate(2, JoinClass::cone), stream_rate / 4);
 }
 
 TEST_F(RenditionPlannerTest, ManyBlockedPlayersOfOtherEdgesRevokeRaises) {
