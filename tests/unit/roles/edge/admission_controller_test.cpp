@@ -49,6 +49,29 @@ TEST_F(AdmissionControllerTest, StopsJoinsOnlyWhileTheShortfallsExceedTheSpareRa
   EXPECT_EQ(run_tick(1s), BudgetReason::capacity);
 }
 
+TEST_F(AdmissionControllerTest, IdleEgressCoversTheSkipsOfAnOverloadedEdgeButNoLoweredPlayer) {
+  const auto get_reason = [&](const CapacityBalance& sum) {
+    controller.handle_status(now += 1s, {.balance = sum});
+    return run_tick(25ms);
+  };
+  CapacityBalance sum{
+      .shortfall_rate = {900}, .spare_rate = {100}, .skipping_rate = {800}, .idle_rate = {900}};
+  EXPECT_EQ(get_reason(sum), BudgetReason::capacity);
+  sum.idle_rate = {899};
+  EXPECT_EQ(get_reason(sum), BudgetReason::shortage);
+  sum.idle_rate = {5000};
+  sum.skipping_rate = {799};
+  EXPECT_EQ(get_reason(sum), BudgetReason::shortage);
+}
+
+TEST_F(AdmissionControllerTest, EdgeWithAFullLedgerReportsItsIdleEgress) {
+  Reservation supply;
+  context.ledger.update_usage(supply, {.stripe_counts = {.unfilled = 400}});
+  std::ignore = run_tick(250ms);
+  EXPECT_EQ(get_balance().spare_rate, Bitrate{});
+  EXPECT_GT(get_balance().idle_rate, Bitrate::from_mbps(70));
+}
+
 TEST_F(AdmissionControllerTest, ReportsAStreamForAStarvedPlayerAndGoesOnAdmitting) {
   EXPECT_EQ(get_balance().shortfall_rate, Bitrate{});
   Reservation supply;
@@ -68,7 +91,9 @@ TEST_F(AdmissionControllerTest, SaturatedEdgeWithSilentPlayersIsOverloadedAndHas
   EXPECT_EQ(run_tick(25ms), BudgetReason::shortage);
   EXPECT_EQ(context.overload_start_time, now);
   EXPECT_GE(get_balance().shortfall_rate, Bitrate::from_mbps(4));
+  EXPECT_EQ(get_balance().skipping_rate, get_balance().shortfall_rate);
   EXPECT_EQ(get_balance().spare_rate, Bitrate{});
+  EXPECT_EQ(get_balance().idle_rate, Bitrate{});
 }
 
 }  // namespace
