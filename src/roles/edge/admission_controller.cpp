@@ -11,6 +11,14 @@ constexpr Duration warm_up_duration = 3s;
 // The origins' sums differ by the polls in flight, and the worst one counts.
 constexpr Duration shortage_hold_duration = 500ms;
 
+// Players that skip at an overloaded edge need egress for the moment, which the reserve for a cut
+// provides too. A starved or lowered player needs capacity that nobody else may claim.
+bool is_shortage(const CapacityBalance& sum) {
+  return sum.shortfall_rate.bits_per_second >
+             sum.spare_rate.bits_per_second + sum.skipping_rate.bits_per_second ||
+         sum.shortfall_rate > std::max(sum.spare_rate, sum.idle_rate);
+}
+
 }  // namespace
 
 AdmissionController::AdmissionController(EdgeContext& context, const ClientIdentity& identity,
@@ -38,8 +46,7 @@ void AdmissionController::prepare_poll(OriginPoll& poll) const {
 void AdmissionController::handle_status(TimePoint now, const OriginStatus& status) {
   context_.ledger.add_previous_commitments({status.previous_committed_rate.get_bytes_per_second()},
                                            status.previous_commitment_age);
-  if (status.balance && status.balance->shortfall_rate > status.balance->spare_rate)
-    shortage_time_ = now;
+  if (status.balance && is_shortage(*status.balance)) shortage_time_ = now;
 }
 
 void AdmissionController::restart_warm_up(TimePoint now) { warm_time_ = now + warm_up_duration; }
@@ -118,24 +125,27 @@ void AdmissionController::update_balance(TimePoint now, const SkipCounts& own_co
   const RenditionPlanner& renditions = players_.get_renditions();
   const AudienceReport audience = renditions.get_report().value_or(AudienceReport{});
   const bool is_overloaded = overload_.get_overload_start_time().has_value();
-  double player_count = ledger.get_starved_count() + 1.0 * audience.lowered_count -
-                        audience.covered_count + renditions.count_overdue_returns(now);
+  const double lacking_count = ledger.get_starved_count() + 1.0 * audience.lowered_count -
+                               audience.covered_count + renditions.count_overdue_returns(now);
+  double skipping_count = 0;
   if (is_overloaded) {
     // The edge serves about as many players of other edges as it has itself.
     const double guest_count = own_counts.player_count *
                                (nearby_counts.skipping_count - nearby_counts.impaired_count) /
                                std::max(1.0, nearby_counts.player_count);
-    player_count += own_counts.skipping_count + std::max(1.0, std::ceil(guest_count));
+    skipping_count = own_counts.skipping_count + std::max(1.0, std::ceil(guest_count));
   }
   const ByteRate free_rate =
       clamp_to_positive(ledger.get_admission_capacity() - ledger.get_claimed_rate()) +
       clamp_to_positive(renditions.get_join_room());
   const bool has_spare_rate = !is_overloaded && !context_.is_unavailable && is_warm(now) &&
                               !context_.queue.get_cpu_shortage().is_active(now);
-  balance_ = {.shortfall_rate = (get_largest_stream_rate() * player_count).to_bitrate(),
-              .spare_rate = has_spare_rate
-                                ? std::min(free_rate, overload_.get_idle_rate()).to_bitrate()
-                                : Bitrate{}};
+  const ByteRate idle_rate = has_spare_rate ? overload_.get_idle_rate() : ByteRate{};
+  const ByteRate stream_rate = get_largest_stream_rate();
+  balance_ = {.shortfall_rate = (stream_rate * (lacking_count + skipping_count)).to_bitrate(),
+              .spare_rate = std::min(free_rate, idle_rate).to_bitrate(),
+              .skipping_rate = (stream_rate * skipping_count).to_bitrate(),
+              .idle_rate = idle_rate.to_bitrate()};
 }
 
 void AdmissionController::update_conditions(TimePoint now) {
