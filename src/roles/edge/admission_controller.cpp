@@ -10,6 +10,8 @@ constexpr Duration report_interval = 500ms;
 constexpr Duration warm_up_duration = 3s;
 // The origins' sums differ by the polls in flight, and the worst one counts.
 constexpr Duration shortage_hold_duration = 500ms;
+// Edges that have lost the origins cannot cover a shortfall, so only a current sum shows a cover.
+constexpr Duration max_status_silence = 150ms;
 
 // Players that skip at an overloaded edge need egress for the moment, which the reserve for a cut
 // provides too. A starved or lowered player needs capacity that nobody else may claim.
@@ -46,7 +48,10 @@ void AdmissionController::prepare_poll(OriginPoll& poll) const {
 void AdmissionController::handle_status(TimePoint now, const OriginStatus& status) {
   context_.ledger.add_previous_commitments({status.previous_committed_rate.get_bytes_per_second()},
                                            status.previous_commitment_age);
-  if (status.balance && is_shortage(*status.balance)) shortage_time_ = now;
+  status_time_ = now;
+  if (!status.balance) return;
+  shortfall_time_ = now;
+  if (is_shortage(*status.balance)) shortage_time_ = now;
 }
 
 void AdmissionController::restart_warm_up(TimePoint now) { warm_time_ = now + warm_up_duration; }
@@ -151,7 +156,9 @@ void AdmissionController::update_balance(TimePoint now, const SkipCounts& own_co
 void AdmissionController::update_conditions(TimePoint now) {
   Ledger& ledger = context_.ledger;
   const std::optional<TimePoint> overload_start_time = overload_.get_overload_start_time();
-  const bool has_shortage = overload_start_time || now - shortage_time_ < shortage_hold_duration;
+  const TimePoint uncovered_time =
+      now - status_time_ > max_status_silence ? shortfall_time_ : shortage_time_;
+  const bool has_shortage = overload_start_time || now - uncovered_time < shortage_hold_duration;
   const ByteRate stream_rate = get_largest_stream_rate();
   const RenditionPlanner& renditions = players_.get_renditions();
   const std::uint32_t lowered_count =

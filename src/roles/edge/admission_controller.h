@@ -62,7 +62,9 @@ class AdmissionController {
   std::optional<std::uint32_t> spare_neighbor_id_;
   TimePoint warm_time_;
   TimePoint break_time_ = infinite_past;
-  TimePoint shortage_time_ = infinite_past;  // When an origin's sum last showed a shortage.
+  TimePoint shortage_time_ = infinite_past;   // When an origin's sum last showed a shortage.
+  TimePoint shortfall_time_ = infinite_past;  // When one last showed any shortfall.
+  TimePoint status_time_ = infinite_past;     // Of any origin.
   TimePoint sample_time_;
   TimePoint report_time_;
 };

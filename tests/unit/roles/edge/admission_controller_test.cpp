@@ -64,6 +64,14 @@ TEST_F(AdmissionControllerTest, IdleEgressCoversTheSkipsOfAnOverloadedEdgeButNoL
   EXPECT_EQ(get_reason(sum), BudgetReason::shortage);
 }
 
+TEST_F(AdmissionControllerTest, StopsJoinsIfTheOriginsFallSilentDuringACoveredShortfall) {
+  controller.handle_status(now, {.balance = CapacityBalance{{900}, {1000}}});
+  EXPECT_EQ(run_tick(125ms), BudgetReason::capacity);
+  EXPECT_EQ(run_tick(50ms), BudgetReason::shortage);
+  controller.handle_status(now, {.balance = CapacityBalance{{900}, {1000}}});
+  EXPECT_EQ(run_tick(25ms), BudgetReason::capacity);
+}
+
 TEST_F(AdmissionControllerTest, EdgeWithAFullLedgerReportsItsIdleEgress) {
   Reservation supply;
   context.ledger.update_usage(supply, {.stripe_counts = {.unfilled = 400}});
