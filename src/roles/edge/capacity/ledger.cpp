@@ -239,8 +239,11 @@ Budget Ledger::get_budget(Demand demand) const {
 }
 
 ByteRate Ledger::get_steady_headroom() const {
-  return get_headroom() - switching_rate_ +
-         clamp_to_positive(next_repair_rate_ - get_steady_repair_reserve());
+  return get_headroom() - switching_rate_ + get_repair_burst();
+}
+
+ByteRate Ledger::get_repair_burst() const {
+  return clamp_to_positive(next_repair_rate_ - get_steady_repair_reserve());
 }
 
 const Ledger::TrackTotal& Ledger::get_total(TrackId track_id) const {

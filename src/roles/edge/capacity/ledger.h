@@ -140,6 +140,8 @@ class Ledger {
   [[nodiscard]] ByteRate get_headroom() const { return get_admission_capacity() - get_committed(); }
   // The same with the switches in progress, and without a burst of repairs.
   [[nodiscard]] ByteRate get_steady_headroom() const;
+  // What get_committed has for repairs beyond their steady rate.
+  [[nodiscard]] ByteRate get_repair_burst() const;
   [[nodiscard]] ByteRate get_successor_rate() const { return successor_rate_; }
 
   [[nodiscard]] ByteRate get_stripe_rate(TrackId track_id) const {

@@ -115,8 +115,9 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
                    .source_count = session.source_count},
                   survey);
   }
-  survey.joining_rate = std::min(
-      {survey.joining_rate, ledger.get_idle_fog_rate(), ledger.get_reserve() * max_joining_share});
+  survey.joining_rate =
+      std::min({survey.joining_rate + ledger.get_repair_burst(), ledger.get_idle_fog_rate(),
+                ledger.get_reserve() * max_joining_share});
   for (std::vector<SwitchCandidate>* list : {&survey.lowered, &survey.raisable, &survey.raised}) {
     std::ranges::sort(*list, {}, [](const SwitchCandidate& candidate) {
       return std::tuple{candidate.track->mean_rate, candidate.edge_share, candidate.direct_count,

@@ -29,8 +29,8 @@ struct AudienceSurvey {
   std::vector<SwitchCandidate> raised;
   ByteRate headroom;
   ByteRate switching_rate;  // That switches take from the edge only until they have ended.
-  // The same for new players until they have fog nodes, as far as the reserve for a cut may cover
-  // it.
+  // The same for joins and for a burst of repairs, as far as the reserve for a cut may cover them
+  // while fog slots are idle.
   ByteRate joining_rate;
   ByteRate playing_change;  // By the pending switches.
   ByteRate revoked_rate;    // Of the targets of those that go down.

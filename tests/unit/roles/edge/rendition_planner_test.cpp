@@ -126,12 +126,15 @@ TEST_F(RenditionPlannerTest, AFewLoweredAndStarvedPlayersOfOtherEdgesStopNoRaise
   EXPECT_GT(count_switches(middle_id, high_id), 0);
 }
 
-TEST_F(RenditionPlannerTest, JoinsThatWillFindFogNodesShareAPartOfTheReserveForACut) {
+TEST_F(RenditionPlannerTest, JoinsAndRepairBurstsShareAPartOfTheReserveWhileFogSlotsAreIdle) {
   const ByteRate stream_rate = context.tracks.find_track(middle_id)->get_stream_rate();
   EXPECT_GT(measure_joining_rate(2, JoinClass::cone), stream_rate);
   const ByteRate rate_of_many = measure_joining_rate(40, JoinClass::cone);
   EXPECT_NEAR(rate_of_many / ledger.get_reserve(), 0.4, 0.01);
   EXPECT_LT(measure_joining_rate(2, JoinClass::fog_unreachable), stream_rate / 4);
+  ledger.add_repair_sample({});
+  ledger.add_repair_sample(stream_rate * 20);
+  EXPECT_NEAR(measure_joining_rate(0, JoinClass::cone) / ledger.get_reserve(), 0.4, 0.01);
   set_fog_supply(125);  // The other players need 119 streams of it.
   EXPECT_LT(measure_joining_rate(2, JoinClass::cone), stream_rate / 4);
 }
