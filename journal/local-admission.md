@@ -22,7 +22,7 @@ edge serves, and adds two duties: see [overloaded edges](../docs/promises.md#ove
 Each edge reports a `CapacityBalance`. Its shortfall is a whole stream for each starved player, each lowered one that it cannot restore
 itself and, while it is overloaded, each one that skips. Its spare rate is the lesser of its ledger's free capacity, with revocable
 raises, and its idle egress below 90%. Joins stop while the first sum exceeds the second. The checker counts room up to 100% and ignores
-the reserve, so the edges are stricter than the rule by a wide margin.
+the reserve, so the edges are stricter than the rule by a wide margin. Skips have [since](kickoff-admission.md) been compared with the idle egress alone.
 
 At its own edge, a refused or lowered player now costs joins one stream instead of stopping them. A withdrawal still stops them, since
 it must not free room for a join.
