@@ -179,10 +179,19 @@ ByteRate RenditionPlanner::get_routine_rate(const Audience& audience) const {
   return audience.get_mean_entitlement() * std::min(count, std::ceil(get_routine_count()));
 }
 
+// A burst of repairs or a short reserve lowers the estimate, but no entitlement waits for a
+// reserve.
+ByteRate RenditionPlanner::get_entitled_capacity(const Audience& audience) const {
+  const ByteRate fog_rate =
+      context_.ledger.get_rates().supply + to_byte_rate(remote_.report.fog_rate);
+  return std::max(audience.capacity, fog_rate * max_idle_fog_utilization);
+}
+
 ByteRate RenditionPlanner::get_restore_capacity(const Audience& audience) const {
   const Ledger& ledger = context_.ledger;
-  return audience.capacity + ledger.get_reserve() * (max_cut_share * audience.player_count /
-                                                     std::max(1, ledger.get_lease_count()));
+  return get_entitled_capacity(audience) +
+         ledger.get_reserve() *
+             (max_cut_share * audience.player_count / std::max(1, ledger.get_lease_count()));
 }
 
 bool RenditionPlanner::has_shortfall(const Audience& audience) const {
@@ -324,6 +333,7 @@ double RenditionPlanner::get_switch_share(const SwitchCandidate& candidate,
 void RenditionPlanner::restore_players(TimePoint now) {
   const Ledger& ledger = context_.ledger;
   Audience audience = estimate_audience();
+  audience.capacity = get_entitled_capacity(audience);
   ByteRate spare_rate = audience.capacity - audience.playing_rate;
   const ByteRate mean_level = get_restore_level(audience);
   ByteRate credit;  // What the earlier candidates have left of mean_level.

@@ -61,7 +61,9 @@ class RenditionPlanner {
   [[nodiscard]] double get_routine_count() const;
   // What the edge keeps free for its own lowered and starved players, up to get_routine_count.
   [[nodiscard]] ByteRate get_routine_rate(const Audience& audience) const;
-  // The cluster's capacity, with the part of the reserve that restorations may take.
+  // What the cluster certainly carries for players within their entitlements.
+  [[nodiscard]] ByteRate get_entitled_capacity(const Audience& audience) const;
+  // The same, with the part of the reserve that restorations may take.
   [[nodiscard]] ByteRate get_restore_capacity(const Audience& audience) const;
   // True if admitted players need the capacity that raises have, here or at other edges.
   [[nodiscard]] bool has_shortfall(const Audience& audience) const;

@@ -233,6 +233,13 @@ TEST_F(RenditionPlannerTest, OfferedRestorationsPrecedeJoinsOnceTheirPlayersHave
   EXPECT_EQ(planner.count_overdue_returns(now), 0);
 }
 
+TEST_F(RenditionPlannerTest, ReserveThatLimitsTheCapacityDelaysNoRestorationOnIdleFogNodes) {
+  ledger.set_fog_loss_reserve(0.5);
+  set_track(0, 100, low_id);
+  plan_switches(/*remote_lowered_count=*/900);
+  EXPECT_EQ(count_switches(low_id, middle_id), 100);
+}
+
 TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {
   set_track(2, player_count, high_id);
   EdgeSession& session = sessions.get_session(0);
