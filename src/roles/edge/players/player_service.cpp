@@ -406,7 +406,9 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
                is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);
   const std::uint32_t primary_count =
       update.fog_stripe_count - std::min(update.secondary_stripe_count, update.fog_stripe_count);
-  session.source_count = static_cast<std::uint8_t>(std::min(primary_count, data_stripe_count));
+  // A player on a narrow line leaves its fog nodes in a switch.
+  session.source_count = static_cast<std::uint8_t>(
+      update.downlink_rate == Bitrate{} ? std::min(primary_count, data_stripe_count) : 0);
   session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
   sessions_.update_reservations(now, peer);
   const StripeMask mask = update.direct_mask & all_data_stripes_mask;

@@ -213,8 +213,7 @@ bool RenditionPlanner::has_idle_fog() const {
 ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
                                                 const EdgeTrack& track) const {
   const Ledger& ledger = context_.ledger;
-  const double kept_share =
-      ledger.get_reserve() / std::max(ByteRate{1}, ledger.get_whole_reserve());
+  const double kept_share = can_overcommit() ? 1 - max_lent_share : 1;
   Audience raised_audience = audience;
   raised_audience.capacity = estimate_capacity(ledger.get_cut_ratio() * kept_share);
   return get_raise_budget(raised_audience, track.stream->renditions.back()->get_stream_rate()) *
@@ -277,9 +276,11 @@ void RenditionPlanner::update_step_down() {
       ledger.get_capacity() >=
           context_.tracks.get_largest_track().get_stream_rate() * min_hold_stream_count &&
       ledger.get_rates().fog * max_replaced_fog_share > ledger.get_capacity() - ledger.get_load();
-  ledger.set_lent_reserve(can_overcommit() ? std::min(ledger.get_whole_reserve() * max_lent_share,
-                                                      survey_.revocable_rate / 2)
-                                           : ByteRate{});
+  ledger.set_lent_reserve(std::min(get_lendable_reserve(), survey_.revocable_rate / 2));
+}
+
+ByteRate RenditionPlanner::get_lendable_reserve() const {
+  return can_overcommit() ? context_.ledger.get_whole_reserve() * max_lent_share : ByteRate{};
 }
 
 void RenditionPlanner::measure_growth(TimePoint now) {
@@ -347,6 +348,8 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const EdgeTrack* target = candidate.find_target(std::max(level, mean_level + credit));
     // Feeds can keep one edge behind indefinitely, while the others have room.
     if (target == nullptr || (is_behind && !has_waited)) continue;
+    // Such a switch depends on prompt answers of the edge.
+    if (candidate.source_count == 0 && context_.surge.has_surge(now)) continue;
     // If the supply carries the restored player, its switch may take the whole reserve.
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
     const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();
@@ -459,6 +462,12 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
       survey_.raisable, [](const SwitchCandidate& candidate) { return candidate.edge_share < 1; });
   const bool prefers_fog =
       has_idle_fog() && static_cast<double>(fog_player_count) > get_routine_count();
+  // Such a raise also lends more than it takes. Otherwise none would follow a failure's
+  // revocations.
+  const ByteRate unlent_rate =
+      prefers_fog ? clamp_to_positive(get_lendable_reserve() - ledger.get_whole_reserve() +
+                                      ledger.get_reserve())
+                  : ByteRate{};
   for (const SwitchCandidate& candidate : survey_.raisable) {
     if (prefers_fog && candidate.edge_share >= 1) continue;
     const bool is_far_below = survey_.is_far_below(candidate);
@@ -466,6 +475,7 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
     // At least one join must still fit, unless revocations have been made for this raise.
     const ByteRate free_rate =
         survey_.headroom - get_routine_rate(audience) +
+        (candidate.edge_share <= max_in_place_edge_share ? unlent_rate : ByteRate{}) +
         (is_far_below ? cut_rate_
                       : ByteRate{} - candidate.track->stream->renditions.back()->get_stream_rate());
     const auto get_increase = [&](const EdgeTrack* target) {

@@ -71,6 +71,8 @@ class RenditionPlanner {
   [[nodiscard]] bool has_idle_fog() const;
   // True if raises may reserve less than they could need, because players can step down.
   [[nodiscard]] bool can_overcommit() const;
+  // The part of the reserve that raises may borrow once there are enough of them.
+  [[nodiscard]] ByteRate get_lendable_reserve() const;
   // Decides whether players hold keyframes, and lends a part of the reserve to raises if they do.
   void update_step_down();
   void measure_growth(TimePoint now);

@@ -240,6 +240,15 @@ TEST_F(RenditionPlannerTest, ReserveThatLimitsTheCapacityDelaysNoRestorationOnId
   EXPECT_EQ(count_switches(low_id, middle_id), 100);
 }
 
+TEST_F(RenditionPlannerTest, FirstRaisesBorrowFromAReserveThatIsShort) {
+  ledger.set_fog_loss_reserve(0.27);
+  ASSERT_LT(ledger.get_headroom(), ByteRate{});
+  plan_switches();
+  EXPECT_GT(count_switches(middle_id, high_id), 0);
+  for (int tick = 0; tick < 2; ++tick) plan_switches();
+  EXPECT_GT(ledger.get_whole_reserve(), ledger.get_reserve());
+}
+
 TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {
   set_track(2, player_count, high_id);
   EdgeSession& session = sessions.get_session(0);
