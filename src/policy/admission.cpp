@@ -26,6 +26,7 @@ struct DemandLimits {
 // What a restoration leaves of the reserve lets the players of a further cut switch down.
 constexpr auto demand_limits = std::to_array<DemandLimits>({
     {1e6, Scope::standing},            // feed
+    {1e6, Scope::load},                // completing_grant
     {1.3, Scope::load},                // small_repair
     {1.0, Scope::load},                // large_repair
     {1.0, Scope::load},                // urgent_grant
@@ -82,8 +83,9 @@ Budget AdmissionPolicy::get_budget(Demand demand, const LoadSnapshot& snapshot) 
   const Duration tolerated_backlog =
       std::clamp(conditions.stream_backlog, get_stream_backlog_limit(settings_) / 2,
                  get_stream_backlog_limit(settings_));
-  const Duration standing_backlog =
-      demand == Demand::feed ? 0us : std::max(0us, conditions.backlog - tolerated_backlog);
+  const Duration standing_backlog = demand <= Demand::completing_grant
+                                        ? 0us
+                                        : std::max(0us, conditions.backlog - tolerated_backlog);
   const double utilization =
       std::min(max_utilization, 1 - settings_.edge_margin * get_limits(demand).margin_share) -
       to_seconds(standing_backlog) / to_seconds(backlog_drain_duration);

@@ -8,7 +8,9 @@ namespace fogrelay::inline policy {
 // By descending priority.
 enum class Demand : std::uint8_t {
   feed,
-  small_repair,  // Of a few stripes, or of stripes that the edge has granted.
+  completing_grant,  // An urgent grant of an edge that can complete all its players, and has no
+                     // ladder.
+  small_repair,      // Of a few stripes, or of stripes that the edge has granted.
   large_repair,
   urgent_grant,  // Direct stripes that admission has set aside, or every other edge has declined.
   ordinary_grant,

@@ -36,16 +36,29 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
     session.refusal_end_time = now + context_.random.add_jitter(refusal_duration);
     return;
   }
-  if (!sessions_.try_grant_stripes(now, peer, mask, demand, get_kept_rate(peer)))
+  if (!sessions_.try_grant_stripes(now, peer, mask,
+                                   demand == Demand::urgent_grant ? get_urgent_demand() : demand,
+                                   get_kept_rate(peer)))
     return refuse_player(now, peer, demand);
   if (is_increase) session.refusal_end_time.reset();
 }
 
 std::uint32_t DirectAllocator::count_free_stripes(PeerIndex peer) {
-  const ByteRate rate = context_.ledger.get_budget(Demand::urgent_grant).rate - get_kept_rate(peer);
+  const ByteRate rate = context_.ledger.get_budget(get_urgent_demand()).rate - get_kept_rate(peer);
   return static_cast<std::uint32_t>(std::clamp<double>(
       rate / context_.get_stripe_rate(sessions_.get_session(peer).track->id, peer), 0,
       data_stripe_count));
+}
+
+// Repairs can keep the backlog at its limit for long, and they delay no direct stripe until it
+// expires. A refusal for that backlog starves a player unless it can step down.
+Demand DirectAllocator::get_urgent_demand() const {
+  const StripeUsage<ByteRate>& rates = context_.ledger.get_rates();
+  const bool can_complete_players =
+      rates.feed + rates.direct + rates.unfilled <= context_.ledger.get_admission_capacity() &&
+      !context_.has_lost_capacity && !context_.queue.lacks_cpu_time();
+  return can_complete_players && !context_.tracks.has_ladder() ? Demand::completing_grant
+                                                               : Demand::urgent_grant;
 }
 
 // A refused player can switch down, unless it is on the lowest rendition. Without a priority, the

@@ -23,6 +23,7 @@ class DirectAllocator {
   [[nodiscard]] std::uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
+  [[nodiscard]] Demand get_urgent_demand() const;
   struct EgressSample {
     TimePoint time;
     std::uint64_t feed_wire_size = 0;

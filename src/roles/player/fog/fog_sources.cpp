@@ -507,6 +507,7 @@ ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_m
       history_.record_failure(now, sources_[index]);
     }
   }
+  update_supply(now);  // A lossy source stays until it is replaced.
   history_.fill_report(now, report, scheduler_mask);
   has_new_corruption_report_ = false;
   return report;

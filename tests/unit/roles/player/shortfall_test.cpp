@@ -1,6 +1,5 @@
 // A full system that cannot serve everyone. Each fog node has 19 slots.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/fog/fog_node.h"
 #include "small_cluster.h"
@@ -131,6 +130,31 @@ TEST(ShortfallTest, KeepsFogNodesThatEndTogetherUntilTheyAreReplaced) {
   EXPECT_EQ(early_leave_count, 0);
 }
 
+TEST(ShortfallTest, KeepsALossyFogNodeUntilItIsReplaced) {
+  SmallCluster cluster{{.max_extra_stripes = 0}, 26, 40};
+  TestNode& player = *add_players(cluster, 1)[0];
+  std::optional<Address> lossy_address;
+  int packet_count = 0;
+  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    if (cluster.is_edge(source) || !is_stripe_packet(datagram)) return true;
+    lossy_address = lossy_address.value_or(source);
+    return source != lossy_address || ++packet_count % 3 != 0;
+  };
+  bool has_replacement = false;
+  std::vector<bool> leaves_after_replacement;
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<EdgeStatus>(&message);
+    const auto* update = std::get_if<SubscriptionUpdate>(&message);
+    has_replacement |=
+        (status != nullptr && status->direct_mask != 0) || (update != nullptr && update->ticket);
+    if (update != nullptr && update->is_leaving)
+      leaves_after_replacement.push_back(has_replacement);
+  };
+  cluster.run_for(15s);
+  ASSERT_FALSE(leaves_after_replacement.empty());
+  EXPECT_TRUE(leaves_after_replacement.front());
+}
+
 TEST(ShortfallTest, ARequestIsUrgentIfTheOnlySourcesAreCorrupt) {
   SmallCluster cluster{{}, 26, 40};
   const Players players = add_players(cluster, 45);
@@ -199,8 +223,8 @@ TEST(ShortfallTest, AllFindTheLastEdgeThatHasTheStream) {
   EXPECT_EQ(count_playing(cluster, players), 8);
 }
 
-// No session may end. journal/bugs/backlog-after-a-freeze-outlasts-7-s.md describes the late skips.
-TEST(ShortfallTest, OpenBugNobodySkips7SecondsAfterTheEdgeWasFrozen) {
+// No session may end. See journal/bugs/backlog-after-a-freeze-outlasts-7-s.md.
+TEST(ShortfallTest, NobodySkips7SecondsAfterTheEdgeWasFrozen) {
   std::ptrdiff_t skipping_count = 0;
   for (const Duration freeze_duration : {8000ms, 8200ms, 8400ms, 8600ms}) {
     SmallCluster cluster{{}, 26, 40};
@@ -218,8 +242,7 @@ TEST(ShortfallTest, OpenBugNobodySkips7SecondsAfterTheEdgeWasFrozen) {
               admitted_count);
     EXPECT_EQ(count_playing(cluster, players), admitted_count);
   }
-  EXPECT_LE(skipping_count, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  EXPECT_EQ(skipping_count, 0);
 }
 
 TEST(ShortfallTest, StarvedPlayersReleaseTheirFogStripesToCompleteOthers) {
