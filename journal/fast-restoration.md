@@ -28,7 +28,12 @@ alternate between them, as joins do. Lowered players revoke raises only if the s
 
 All are single runs of the simulator with its CPU model. The step down changed on the same day, so rows with different commits also differ in how many were lowered.
 
-RESULTS
+| Case | Before | After |
+|---|---|---|
+| Fog nodes stall for 0.8 s (502 viewers, seed 771013) | 477 lowered, the last back after 27 s | 208 lowered; 29 remain after 7 s and 10 after 9 s. Those are the narrow lines, which need 13 s. No `below_entitlement` |
+| Edges stall for 1 s | 472 lowered, 27 s | 258 lowered; all but seven are back after 11 s, because the edges stay saturated for 8 s |
+| 35% of the nodes return (600 viewers, seeds 1 and 2): the bitrate 10 s after the last one, against that before the cut | 88% (seed 1) | 98 and 95% |
+| Cut of 20% (600 viewers, seed 1): joins pause for | 17 s | 10 s |
 
 Each change by itself, as far as it was separated:
 
@@ -36,7 +41,10 @@ Each change by itself, as far as it was separated:
 |---|---|
 | The reservation, the live supply and the earlier start, together | Fog stall: all back after 9 s instead of 27. The first wave had 51 of 66 players of an edge, instead of 14 of 110 |
 | Counting sources before the limit of 25 stripes | 28 stripes with 8 secondary ones had counted as 17 sources. The first wave then had 107 of 108 |
-| New slots count after 2 s | When 35% of the nodes returned, an edge had restored 38 players onto their old, full nodes, and queued 0.7 s. Skips in the next 8 s fell from 19 to 5 |
+| New slots count after 2 s | When 35% of the nodes returned, an edge had restored 38 players onto their old, full nodes, and queued 0.7 s. Skips in the next 8 s fell from 27 to 11 |
+| Idle fog slots cover a restoration, whatever the estimated capacity | After the edges' stall, one edge's repairs had lowered its estimate below the load, so it reserved whole streams. All but seven were back after 11 s instead of 15 s |
+| A narrow line reserves its whole stream, and waits for the surge to end | Such a player leaves its nodes in a switch. Skips from 5 s after the fog stall on fell from 89 to 35, and the last `below_entitlement` ended |
+| The first raises may borrow from the reserve | The lent part grows with the raises, so an edge that had revoked all of them could not start again. After the nodes' return, 95% instead of 82% (seed 2) |
 | Alternating renditions | Cut of 20%: 75% of the bound was played after 8 s instead of 10, with 1,279 switches instead of 1,531 |
 
 ## Joins

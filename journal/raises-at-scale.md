@@ -34,7 +34,8 @@ about *any* player, or about the last three events.
 **A wrong guess:** we took the needless revocations for pure loss. They had also kept the edges free for the kickoff's last joins, each of which takes its stream from an edge for a second or two. Without them the wait
 doubled. Raises now leave 2 s of joins for that, and the join rate falls to zero 1 s after the last join instead of 3 s, so raises resume sooner.
 
-MANY
+On 30 sites with 2,400 viewers and twice the edges' bandwidth and cores (one run, seed 1), the share at 0, 5 and 10 s after the last join rose from 61, 64 and 73% to 69, 73 and 78%, with 1,444 switches instead of 2,542.
+The wait's p99 rose from 1.3 to 1.9 s, which was not traced.
 
 ## What stands in the way
 
