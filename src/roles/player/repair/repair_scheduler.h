@@ -54,6 +54,8 @@ class RepairScheduler {
                     const StripeSet& expected, std::size_t edge_index, bool is_catch_up);
   // True if the planned requests must wait for the next batch.
   [[nodiscard]] bool awaits_batch() const;
+  // The same for the catch-up after a switch, while a recent request is unanswered.
+  [[nodiscard]] bool awaits_catch_up_batch(TimePoint now) const;
   // True if the request can wait for a token of the budget without risk to its chunk.
   [[nodiscard]] bool can_defer_request(TimePoint now, const PlannedRepair& planned) const;
   // Sends all planned requests or none, so that they share their datagrams.
