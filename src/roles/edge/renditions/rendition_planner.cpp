@@ -348,8 +348,11 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const EdgeTrack* target = candidate.find_target(std::max(level, mean_level + credit));
     // Feeds can keep one edge behind indefinitely, while the others have room.
     if (target == nullptr || (is_behind && !has_waited)) continue;
-    // Such a switch depends on prompt answers of the edge.
-    if (candidate.source_count == 0 && context_.surge.has_surge(now)) continue;
+    // Such a switch depends on prompt answers of the edge, which no revocation would provide.
+    if (candidate.source_count == 0 && context_.surge.has_surge(now) && !has_waited) {
+      progress_time_ = now;
+      continue;
+    }
     // If the supply carries the restored player, its switch may take the whole reserve.
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
     const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();

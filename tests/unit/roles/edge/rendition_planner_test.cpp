@@ -249,6 +249,22 @@ TEST_F(RenditionPlannerTest, FirstRaisesBorrowFromAReserveThatIsShort) {
   EXPECT_GT(ledger.get_whole_reserve(), ledger.get_reserve());
 }
 
+TEST_F(RenditionPlannerTest, SurgeDelaysTheRestorationOfAPlayerWithoutSourcesByAtMost6Seconds) {
+  const auto plan_in_surge = [&](Duration elapsed) {
+    context.surge.add_input_delay(1s);
+    context.surge.run_tick(now += elapsed, {.player_count = player_count});
+    plan_switches();
+  };
+  set_track(0, 1, low_id);
+  sessions.get_session(0).source_count = 0;
+  sessions.get_session(0).switch_time = now;
+  plan_in_surge(4s);
+  EXPECT_EQ(count_switches(low_id, middle_id), 0);
+  EXPECT_EQ(planner.get_report().value_or(AudienceReport{}).blocked_count, 0);
+  plan_in_surge(2s);
+  EXPECT_EQ(count_switches(low_id, middle_id), 1);
+}
+
 TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {
   set_track(2, player_count, high_id);
   EdgeSession& session = sessions.get_session(0);
