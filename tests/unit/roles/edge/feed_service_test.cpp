@@ -57,5 +57,51 @@ TEST_F(FeedSupplyTest, KeepsAllNodesAfterAStallOfTheEdge) {
   EXPECT_DOUBLE_EQ(count_supplied_slots(), 200);
 }
 
+// The edge has three chunks, and the first node holds stripe 7.
+class FeedBackfillTest : public FeedSupplyTest {
+ protected:
+  static constexpr auto first_sequence = SequenceNumber::from_parts(1, 5);
+
+  FeedBackfillTest() {
+    for (std::uint64_t offset = 0; offset < 3; ++offset) {
+      context.tracks.find_track({})->store.add_chunk({.sequence = {first_sequence.value + offset}},
+                                                     now, Bytes(data_stripe_count * 16));
+    }
+  }
+
+  // Returns the number of stripes that `update` draws.
+  std::uint64_t count_sent_stripes(FeedUpdate update) {
+    context.paced_network.advance_time(now += 30ms);
+    update.send_time = now.time_since_epoch();
+    update.stripe_indices = {7};
+    const std::uint64_t previous_count = context.queue.get_counters().feed_count;
+    feeds.handle_update(now, 0, update);
+    context.queue.send_stripes(now);
+    return context.queue.get_counters().feed_count - previous_count;
+  }
+  std::uint64_t request_backfill(std::uint8_t secondary_count, SequenceNumber start_sequence) {
+    return count_sent_stripes({.extensions = {{{}, secondary_count, start_sequence}}});
+  }
+};
+
+TEST_F(FeedBackfillTest, SendsEachStripeOnceUntilTheRetryInterval) {
+  EXPECT_EQ(request_backfill(1, first_sequence.get_next()), 2 * 2);
+  EXPECT_EQ(request_backfill(1, first_sequence.get_next()), 0);
+  EXPECT_EQ(request_backfill(2, first_sequence.get_next()), 2);
+  EXPECT_EQ(request_backfill(2, first_sequence), 3);
+  now += 500ms;
+  EXPECT_EQ(request_backfill(2, first_sequence), 3 * 3);
+}
+
+TEST_F(FeedBackfillTest, SendsOnlyStoredSubstitutesOfTheNodesOwnStripe) {
+  const auto request_substitutes = [&](TrackId track_id, std::uint8_t stripe_index) {
+    return count_sent_stripes(
+        {.substitute_requests = {{track_id, stripe_index, first_sequence, 0b11101}}});
+  };
+  EXPECT_EQ(request_substitutes({}, get_secondary_index(7, 2)), 2);
+  EXPECT_EQ(request_substitutes({}, get_secondary_index(8, 2)), 0);
+  EXPECT_EQ(request_substitutes({99}, get_secondary_index(7, 2)), 0);
+}
+
 }  // namespace
 }  // namespace fogrelay::edge
