@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -23,6 +24,12 @@ class SourceLosses {
     loss_times_.insert(loss_times_.end(), loss_count, now);
     std::erase_if(loss_times_, [&](TimePoint time) { return now - time > loss_lifetime; });
   }
+  // Call in each tick with the stripes received so far. After an outage of the player's own line,
+  // working sources count as lost until their next stripe.
+  void record_arrivals(TimePoint now, std::uint64_t stripe_count) {
+    if (now - arrival_time_.value_or(now) > max_arrival_gap) stall_time_ = now;
+    if (std::exchange(stripe_count_, stripe_count) != stripe_count) arrival_time_ = now;
+  }
   // The stripes of the previous track end, and are no losses.
   void change_track() {
     live_count_ = 0;
@@ -38,12 +45,20 @@ class SourceLosses {
   [[nodiscard]] bool has_recent_stall(TimePoint now) const {
     return now - stall_time_ <= loss_lifetime;
   }
+  // True until the sources have had time to show that they work after a stall.
+  [[nodiscard]] bool awaits_sources(TimePoint now) const {
+    return now - stall_time_ <= return_duration;
+  }
 
  private:
+  static constexpr Duration return_duration = 250ms;
   static constexpr std::size_t min_live_count = data_stripe_count / 4;
+  static constexpr Duration max_arrival_gap = 500ms;
   static constexpr Duration loss_lifetime = 4s;
 
   std::size_t live_count_ = 0;
+  std::uint64_t stripe_count_ = 0;
+  std::optional<TimePoint> arrival_time_;
   bool is_stalled_ = false;
   TimePoint stall_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;

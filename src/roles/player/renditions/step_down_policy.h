@@ -12,6 +12,7 @@ namespace fogrelay::player {
 struct SupplyOutlook {
   std::size_t loss_count = 0;  // Of fog stripes.
   // Its sources, its direct stripes and the replacements that it awaits give fewer than it needs.
+  // Or a stall has left a gap that a switch would replace.
   bool lacks_stripes = false;
   bool has_recent_stall = false;  // As in SourceLosses.
   bool is_blocked = false;        // The first chunk that is not ready lacks stripes.

@@ -73,6 +73,16 @@ TEST(SourceLossesTest, OnlyTheSilenceOfNearlyAllSourcesIsAStall) {
   EXPECT_FALSE(losses.has_recent_stall(start + 5s));
 }
 
+TEST(SourceLossesTest, GapInAllArrivalsIsAStall) {
+  SourceLosses losses;
+  const TimePoint start{10s};
+  losses.record_arrivals(start, 20);
+  losses.record_arrivals(start + 250ms, 40);
+  EXPECT_FALSE(losses.has_recent_stall(start + 250ms));
+  losses.record_arrivals(start + 1150ms, 50);
+  EXPECT_TRUE(losses.has_recent_stall(start + 1150ms));
+}
+
 bool is_held(const HeldKeyframe& keyframe) {
   KeyframeGuard guard{playout_deadline};
   guard.update_hold(keyframe);
