@@ -143,6 +143,15 @@ TEST(SurgeDetectorTest, AudienceOnTheLowestRenditionIsNotRefusedAsAWhole) {
   EXPECT_FALSE(site.has_lacked_capacity);
 }
 
+TEST(SurgeDetectorTest, EdgeWithSpareCpuTimeRefusesOnlyALastingExcess) {
+  SiteInCut site{.detector = SurgeDetector{1000}};
+  site.run_cut(0, 100ms);
+  site.run_cut(8, 400ms);
+  EXPECT_FALSE(site.detector.has_surge(site.now));
+  site.run_cut(0, 500ms);
+  EXPECT_TRUE(site.has_lacked_capacity);
+}
+
 TEST(SurgeDetectorTest, ShortageEndsSoonAfterStalledSourcesReturn) {
   SiteInCut site;
   site.run_cut(15, 500ms, /*backlog=*/500ms);
