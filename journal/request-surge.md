@@ -1,5 +1,7 @@
 # A large failure on the servers' CPU budget
 
+[A later design](step-down-on-refusal.md) has replaced the decision and the length of the hold.
+
 ## Problem
 
 With [the servers' CPU time](server-cpu-model.md), a loss of 35% of the fog nodes made 63 to 97% of the viewers skip, against under 2%

@@ -1,5 +1,7 @@
 # Stepping down before the deadline
 
+[A later design](step-down-on-refusal.md) has replaced the decision and the length of the hold.
+
 ## Problem
 
 On a full system the edges can replace 5% of the fog nodes. After a loss of 35%, the lowest rendition would fit the remaining

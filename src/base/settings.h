@@ -52,9 +52,9 @@ struct Settings {
   // 1 s saves a fifth of the datagrams that edges receive on match day, but raises the p99 delay
   // from 0.8 to 1.1 s. Use it if the edges lack CPU time. See journal/short-repair-delay.md.
   Duration repair_interval = 300ms;
-  // true turns the keyframe hold off, which lowers the delay of a full system by up to 1 s. Off
-  // because most viewers then skip if a third of the fog nodes fail. Use it where delay matters
-  // more than that. See journal/step-down.md.
+  // true turns the keyframe hold off, which lowers the delay of a full system by up to 0.4 s. Off
+  // because more viewers then skip if a third of the fog nodes fail. Use it where delay matters
+  // more than that. See journal/step-down-on-refusal.md.
   bool low_delay = false;
 
   // A further TCP port of all edges, or 0. `fogrelay configure` sets 443. It is 0 here because it

@@ -226,9 +226,9 @@ struct EdgeStatus {
   // switch down at its latest keyframe.
   bool should_hold_keyframes = false;
   std::optional<QueueTicket> queue_ticket;  // For a queued player that has presented no valid one.
-  // The edge lacks the CPU time to replace the fog nodes that its players have just lost. A player
-  // that has lost one should switch down at once, and request only what it cannot do without.
-  // In a TrackSwitch it marks an offer that the player keeps until it has such a loss.
+  // The edge lacks the CPU time for its players' requests, so they must pace them. In a TrackSwitch
+  // it marks an unrequested offer, whose retry_after refuses further direct stripes of the previous
+  // track. The player keeps it until it lacks stripes.
   bool has_request_surge = false;
   // The edge knows that no random access point lies after this chunk and before start_sequence,
   // or with awaits_start, up to latest_sequence.
