@@ -21,5 +21,6 @@ On real processes, with five rolling restarts of three origins, the copy had fiv
 **Cost.** At most 8 bytes for each frame. Viewers still continue at a keyframe, because the timestamps may differ. The continuity counters in the copy jump there. The position is still by media time if the
 leader ran 0.4.0 and divided the frame differently, or if no frame among its last 32 packets has over two of them.
 
-**Tests.** `InputFailoverTest.FailoverBetweenDifferentBytesStoresTheRestOfAFrame` and `FailoverAfterThePacketWithAFramesTimestampsStoresTheRest`. The first cut its frame after 6.5 packets, which
-no input does and no chunk can store, so it now cuts after 6.
+**Tests.** `FrameCutTest.FailoverBetweenDifferentBytesStoresTheRestOfAFrame` and `InputFailoverTest.FailoverAfterThePacketWithAFramesTimestampsStoresTheRest`. The first cut its frame after 6.5 packets.
+That cut still fails, but it violates the contract of `InputData::bytes`, which has whole packets. A model reviewer replaced it with all twelve cuts between the frame's packets, and confirmed the fix on real
+processes: twelve stops and kills of the leader damaged or omitted none of 2,289 video frames.

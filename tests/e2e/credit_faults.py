@@ -215,7 +215,9 @@ class CreditRun:
         pattern = r"site (\d+) (?:has stopped|was removed while)"
         named_ids = {int(text) for text in re.findall(pattern, errors)}
         assert named_ids <= set(self.dead_site_ids) and bool(named_ids) == bool(errors), summary
-        lost_fraction = len(named_ids) * MAX_DEAD_SITE_LOSS_S / playback_duration_s
+        # Only a site with an open file may lack credit, although the export names each dead one.
+        stopped_ids = set(re.findall(r"site (\d+) has stopped", errors))
+        lost_fraction = len(stopped_ids) * MAX_DEAD_SITE_LOSS_S / playback_duration_s
         assert fraction >= MIN_CREDITED_FRACTION - lost_fraction, summary
         return summary
 

@@ -12,6 +12,7 @@ from cmaf_sources import Gateway, Source, SourceHandler
 from processes import wait_until
 from test_cmaf import SMALL_CLUSTER
 
+OBSERVATION_TIME_S = 12
 MULTIVARIANT_PATH = "/live/index.m3u8"
 MPD_PATH = "/live/index.mpd"
 
@@ -21,6 +22,7 @@ class LiveSourceHandler(SourceHandler):
         source = self.server
         match = re.fullmatch(r"/live/(\d+)\.m4s", self.path)
         if match and int(match[1]) < source.get_segment_count():
+            source.has_served_segment = True
             self.send_file(random.Random(match[1]).randbytes(20_000), source.segment_time)
         elif self.path == "/live/init.mp4":
             self.send_file(source.format_initialization(), source.initialization_time)
@@ -52,6 +54,7 @@ class LiveSource(Source):
         self.movie_header = {"creation_time": 1, "duration": 0}
         self.segment_time: int | None = None  # For Last-Modified.
         self.initialization_time: int | None = None
+        self.has_served_segment = False
 
     def get_segment_count(self) -> int:
         return int(time.time()) - self.start_time
@@ -107,14 +110,12 @@ def test_rewritten_movie_header_keeps_the_segments(source, start_cluster, field:
     time.sleep(4)  # Exceeds max_timestamp_lifetime in initialization_follower.cpp.
     number = wait_for_recent_segment(source, gateway)
     source.movie_header[field] += 5
-    expected_content = source.format_initialization()
-
-    def has_new_header() -> bool:
-        with gateway.open_path("/live/init.mp4") as response:
-            return response.status == 200 and response.read() == expected_content
-
-    wait_until(has_new_header, "the new initialization segment", interval_s=0.2)
-    assert has_segment(gateway, number)
+    deadline = time.monotonic() + OBSERVATION_TIME_S
+    while time.monotonic() < deadline:
+        assert has_segment(gateway, number), f"segment {number} is gone after a change of {field}"
+        time.sleep(0.2)
+    with gateway.open_path("/live/init.mp4") as response:
+        assert (response.status, response.read()) == (200, source.format_initialization())
 
 
 def test_origin_follows_a_playlist_to_its_new_query(source, start_cluster) -> None:
@@ -125,7 +126,7 @@ def test_origin_follows_a_playlist_to_its_new_query(source, start_cluster) -> No
     wait_until(
         lambda: has_segment(gateway, max(first_number, source.get_segment_count() - 3)),
         "a segment of the new query",
-        timeout_s=12,
+        timeout_s=OBSERVATION_TIME_S,
         interval_s=0.2,
     )
 
@@ -135,4 +136,10 @@ def test_segments_may_be_older_than_their_initialization_segment(source, start_c
     source.initialization_time = source.segment_time + 1
     cluster = start_cluster("--input", source.url + MPD_PATH, *SMALL_CLUSTER)
     gateway = Gateway(cluster, expects_chunks=False)
-    wait_for_recent_segment(source, gateway)
+    wait_until(lambda: source.has_served_segment, "the origin's request for a segment")
+    wait_until(
+        lambda: has_segment(gateway, source.get_segment_count() - 3),
+        "a recent segment at the gateway",
+        timeout_s=OBSERVATION_TIME_S,
+        interval_s=0.2,
+    )

@@ -114,11 +114,17 @@ TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChu
   EXPECT_FALSE(cluster.read_log(1).has_late_input);
 }
 
-TEST_F(InputFailoverTest, FailoverBetweenDifferentBytesStoresTheRestOfAFrame) {
+// The parameter is the number of packets that the leader receives of its last frame, which has 13.
+class FrameCutTest : public InputFailoverTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(EachPacket, FrameCutTest, testing::Range(1, 13));
+
+TEST_P(FrameCutTest, FailoverBetweenDifferentBytesStoresTheRestOfAFrame) {
   // The leader's last chunk ends inside a frame, whose other bytes differ between the origins.
   cluster.get_host(0).modify_input = [this](InputData& input) {
     if (cluster.now < TimePoint{7300ms}) return;
-    input.bytes = input.bytes.first(6 * packable_packet_size);
+    ASSERT_EQ(input.bytes.size(), 13 * packable_packet_size);
+    input.bytes = input.bytes.first(static_cast<std::size_t>(GetParam()) * packable_packet_size);
     cluster.get_host(0).receives_input = false;
   };
   cluster.get_host(0).modify_frame = [](Bytes& frame) { ++frame.front(); };
