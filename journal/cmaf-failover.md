@@ -33,7 +33,7 @@ The plan was to set `InputData::media_time` in the pull ingest, and to share the
 | Where does late input end? | It is not searched. Records have offsets, so `fetch` ignores repeated ones | The byte search of MPEG-TS |
 
 No record spans two late chunks, because a lost chunk would otherwise make `fetch` misread the following ones. Late records that
-a leader has queued but not stored are lost in its crash. Unlike MPEG-TS input, they are still at the source.
+a leader had queued but not stored were at first lost in its crash. Its successor [now stores them](bugs/successor-omits-late-cmaf-input.md).
 
 Two of the tests first passed without the fix. In the rolling restart, the successor was the origin that had restarted first. In the restart
 of the source, an unpublished record before the `reset` ended the faulty search in time.

@@ -13,31 +13,11 @@ constexpr Duration first_frame_timeout = 500ms;
 
 }  // namespace
 
-Duration get_late_storage_timeout(const OriginConfig& config) {
-  double total_rate = 0;
-  for (const TrackConfig& track : config.tracks)
-    total_rate += track.contract.mean_rate.get_bytes_per_second();
-  return scale_duration(
-             log_retention,
-             std::max(1 / late_storage_ratio, total_rate / max_input_rate.get_bytes_per_second())) +
-         late_storage_margin;
-}
-
 void InputHistory::add_input(TimePoint now, const InputData& input) {
   runs_.push_back(share_input(now, input));
-  while (!publication_pauses_.empty() &&
-         now - publication_pauses_.front().end_time > late_storage_timeout_)
-    publication_pauses_.pop_front();
-  const TimePoint stored_time =
-      publication_pauses_.empty() ? publication_time_ : publication_pauses_.front().start_time;
   const TimePoint min_arrival_time =
-      std::clamp(stored_time, now - guaranteed_retention, now) - get_max_chain_distance(config_);
+      retention_.poll_start_time(now) - get_max_chain_distance(config_);
   while (runs_.front()->arrival_time < min_arrival_time) runs_.pop_front();
-}
-
-void InputHistory::set_publication_time(TimePoint time) {
-  const TimePoint previous_time = std::exchange(publication_time_, time);
-  if (previous_time < time - min_late_gap) publication_pauses_.push_back({previous_time, time});
 }
 
 std::vector<InputSlice> InputHistory::find_gap(ChainTail tail, ChainTail successor) const {

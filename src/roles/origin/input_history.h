@@ -3,16 +3,9 @@
 #pragma once
 
 #include "roles/origin/chain_tail.h"
+#include "roles/origin/input_retention.h"
 
 namespace fogrelay::origin {
-
-// A shorter gap between two published chunks holds no late input.
-inline constexpr Duration min_late_gap = 500ms;
-// A leader stores late input at this multiple of a track's mean rate, and max_input_rate in all.
-inline constexpr double late_storage_ratio = 8;
-inline constexpr Duration late_storage_margin = 2625ms;
-// It so stores that of a gap within this time, even if all tracks have one.
-[[nodiscard]] Duration get_late_storage_timeout(const OriginConfig& config);
 
 struct UnpublishedInput {
   std::vector<TimedInput> runs;
@@ -24,12 +17,10 @@ struct UnpublishedInput {
 class InputHistory {
  public:
   explicit InputHistory(const OriginConfig& config)  // `config` must outlive *this.
-      : config_{config}, late_storage_timeout_{get_late_storage_timeout(config)} {}
+      : config_{config}, retention_{config, infinite_future} {}
 
   void add_input(TimePoint now, const InputData& input);
-  // The input since the newest published chunk, which arrived at `time`, is kept for longer.
-  // After a pause in the publication, so is that of the pause, until the leader has stored it.
-  void set_publication_time(TimePoint time);
+  void set_publication_time(TimePoint time) { retention_.set_publication_time(time); }
   // The input that arrived until `time` is too late to send.
   void mark_late_input(TimePoint time) { late_time_ = time; }
 
@@ -50,11 +41,6 @@ class InputHistory {
   void end_term() { awaited_tail_.reset(); }
 
  private:
-  struct Pause {
-    TimePoint start_time;
-    TimePoint end_time;
-  };
-
   [[nodiscard]] std::vector<InputSlice> slice_runs(std::size_t offset,
                                                    std::size_t end_offset) const;
   [[nodiscard]] Duration get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
@@ -64,10 +50,8 @@ class InputHistory {
                                             Duration delay) const;
 
   const OriginConfig& config_;
-  Duration late_storage_timeout_;
+  InputRetention retention_;
   std::deque<SharedRun> runs_;
-  TimePoint publication_time_ = infinite_future;
-  std::deque<Pause> publication_pauses_;
   TimePoint late_time_ = infinite_past;
   std::optional<ChainTail> awaited_tail_;
 };

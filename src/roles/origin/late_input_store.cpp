@@ -1,5 +1,7 @@
 #include "roles/origin/late_input_store.h"
 
+#include <ranges>
+
 #include "base/byte_writer.h"
 #include "roles/origin/chunker.h"
 
@@ -13,10 +15,13 @@ TokenBucket create_rate_limit(const TrackConfig& track, std::size_t max_payload_
   return {rate, std::max(rate * to_seconds(burst_duration), static_cast<double>(max_payload_size))};
 }
 
-bool has_late_gap(const LoggedChunk* chunk, const LoggedChunk* successor) {
-  return chunk != nullptr && successor != nullptr && successor->header.is_discontinuity &&
-         chunk->header.media_time && successor->header.media_time &&
-         *successor->header.media_time - *chunk->header.media_time > min_late_gap;
+// `chunk` is null if `successor` is the chain's oldest chunk, or follows a missing one.
+bool has_late_gap(const LoggedChunk* chunk, const LoggedChunk& successor) {
+  const ChunkHeader& header = successor.header;
+  if (header.format == TrackFormat::cmaf)
+    return chunk != nullptr ? header.is_discontinuity : !header.predecessor.is_set();
+  return chunk != nullptr && header.is_discontinuity && chunk->header.media_time &&
+         header.media_time && *header.media_time - *chunk->header.media_time > min_late_gap;
 }
 
 }  // namespace
@@ -49,7 +54,7 @@ void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const Input
 }
 
 void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chain,
-                               const InputHistory& history) {
+                               const TrackInput& input) {
   // Late input is stored in order, so the gaps before the newest late chunk are complete.
   SequenceNumber min_anchor;
   if (const auto& chunks = log_.get_track(track_id_).get_chunks(); !chunks.empty()) {
@@ -58,19 +63,11 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
   }
   const auto end = std::ranges::upper_bound(chain, max_queue_duration_ + late_storage_margin, {},
                                             &ChainLink::depth);
-  for (auto index = end - chain.begin() - 1; index > 0; --index) {
-    const auto link = chain.begin() + index;
-    const ChainLink& successor = link[-1];
-    if (link->sequence < min_anchor || !has_late_gap(link->chunk, successor.chunk)) continue;
-    auto [stored_links, end_offset] = find_stored_input(link->sequence);
-    next_offsets_[link->sequence] = end_offset;
-    if (stored_links.empty()) {
-      stored_links.assign(link, chain.end());
-      for (ChainLink& stored_link : stored_links) stored_link.depth -= link->depth;
-    }
-    for (const InputSlice& slice : history.find_gap({config_, stored_links, std::nullopt},
-                                                    {config_, {successor}, std::nullopt})) {
-      add_input(now, link->sequence, slice);
+  for (auto link = end; link != chain.begin(); --link) {
+    const ChainLink anchor = link != chain.end() ? *link : ChainLink{};
+    if (anchor.sequence >= min_anchor && link[-1].chunk != nullptr &&
+        has_late_gap(anchor.chunk, *link[-1].chunk)) {
+      fill_gap(now, {link, chain.end()}, {chain.begin(), link}, input);
     }
   }
   if (chain.empty()) return;
@@ -80,6 +77,32 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
   // Even an empty chunk replaces what an earlier term has stored unknown to this one.
   next_offsets_[anchor] = stored_input.end_offset;
   open_draft(now, anchor, 0).media_time = stored_input.links.front().chunk->header.media_time;
+}
+
+void LateInputStore::fill_gap(TimePoint now, const std::vector<ChainLink>& earlier_chain,
+                              const std::vector<ChainLink>& later_chain, const TrackInput& input) {
+  const SequenceNumber anchor =
+      earlier_chain.empty() ? SequenceNumber{} : earlier_chain.front().sequence;
+  auto [stored_links, end_offset] = find_stored_input(anchor);
+  next_offsets_[anchor] = end_offset;
+  std::vector<InputSlice> slices;
+  if (const std::optional<ObjectHistory>& objects = input.get_objects()) {
+    std::vector<Bytes> payloads;
+    Bytes buffer;
+    for (const ChainLink& link : std::views::reverse(stored_links)) {
+      const ByteView payload = open_stored_chunk(*link.chunk, buffer).value().payload;
+      payloads.emplace_back(payload.begin(), payload.end());
+    }
+    slices = objects->find_gap(earlier_chain, payloads, later_chain);
+  } else if (!earlier_chain.empty()) {
+    if (stored_links.empty()) {
+      stored_links = earlier_chain;
+      for (ChainLink& link : stored_links) link.depth -= earlier_chain.front().depth;
+    }
+    slices = input.get_history().find_gap({config_, stored_links, std::nullopt},
+                                          {config_, {later_chain.back()}, std::nullopt});
+  }
+  for (const InputSlice& slice : slices) add_input(now, anchor, slice);
 }
 
 std::optional<LateContent> LateInputStore::open_stored_chunk(const LoggedChunk& chunk,

@@ -5,8 +5,8 @@
 
 #include "base/token_bucket.h"
 #include "roles/origin/chunk_server.h"
-#include "roles/origin/input_history.h"
 #include "roles/origin/late_chunk.h"
+#include "roles/origin/track_input.h"
 
 namespace fogrelay::origin {
 
@@ -20,7 +20,7 @@ class LateInputStore {
   void add_input(TimePoint now, SequenceNumber anchor, const InputSlice& input);
   // Queues the late input that earlier terms had yet to store for the recent gaps of `chain`, which
   // is newest first. Call it before add_input.
-  void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const InputHistory& history);
+  void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const TrackInput& input);
   // Stores the queued input at a rate that does not delay commits. Call it several times a second.
   void store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
   // The stored chunks of any term with this anchor, newest first. None for a CMAF track, whose
@@ -40,6 +40,8 @@ class LateInputStore {
     std::uint64_t end_offset = 0;
   };
 
+  void fill_gap(TimePoint now, const std::vector<ChainLink>& earlier_chain,
+                const std::vector<ChainLink>& later_chain, const TrackInput& input);
   [[nodiscard]] std::optional<LateContent> open_stored_chunk(const LoggedChunk& chunk,
                                                              Bytes& buffer) const;
   [[nodiscard]] StoredInput find_stored_input(SequenceNumber anchor) const;

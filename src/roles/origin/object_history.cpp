@@ -1,9 +1,8 @@
 #include "roles/origin/object_history.h"
 
 #include <ranges>
+#include <set>
 #include <utility>
-
-#include "roles/origin/chunk_log.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -16,6 +15,19 @@ constexpr Duration max_input_skew = 6s;
 constexpr Duration history_duration = 30s;
 constexpr Duration chain_duration = history_duration + 2 * max_input_skew;
 constexpr Duration overlap_poll_interval = 250ms;  // Each poll decrypts max_input_skew of chunks.
+
+// The part of a media record that follows `earlier` and precedes `later`.
+std::optional<ObjectRecord> find_missing_part(ObjectRecord record, const PublishedObjects& earlier,
+                                              const PublishedObjects& later) {
+  if (!find_end_offset(record) || earlier.contains_record(record)) return std::nullopt;
+  record = record.remove_prefix(earlier.get_prefix_size(record));
+  const std::optional<std::uint64_t> end_offset = later.find_start_offset(record.object_id);
+  if (!end_offset) return record;
+  if (record.offset >= *end_offset) return std::nullopt;
+  return record.is_divisible() ? record.get_prefix(std::min<std::uint64_t>(
+                                     record.body.size(), *end_offset - record.offset))
+                               : record;
+}
 
 }  // namespace
 
@@ -30,8 +42,7 @@ void ObjectHistory::add_input(TimePoint now, const InputData& input) {
   if (run.get_record().kind == RecordKind::reset) segment_count_ = 0;
   segment_count_ += input.is_random_access ? 1 : 0;
   run.follows_whole_segment = segment_count_ > 1;
-  const TimePoint min_arrival_time =
-      std::clamp(publication_time_, now - guaranteed_retention, now) - history_duration;
+  const TimePoint min_arrival_time = retention_.poll_start_time(now) - history_duration;
   while (runs_.front().arrival_time < min_arrival_time) runs_.pop_front();
   if (now - term_start_time_ > chain_duration) published_objects_ = {};
   release_unpublished_part(now, input);
@@ -114,6 +125,56 @@ void ObjectHistory::replay_input(TimePoint now) {
     input.is_late |= run.arrival_time < min_live_time_;
     release_unpublished_part(std::max(run.arrival_time, min_arrival_time), input);
   }
+}
+
+std::vector<InputSlice> ObjectHistory::find_gap(const std::vector<ChainLink>& earlier_chain,
+                                                const std::vector<Bytes>& stored_payloads,
+                                                const std::vector<ChainLink>& later_chain) const {
+  const Duration max_depth = later_chain.back().depth + chain_duration;
+  const PublishedObjects later{config_, later_chain, max_depth};
+  PublishedObjects earlier{config_, earlier_chain, max_depth};
+  const Duration end_wall_time = later.get_start_wall_time();
+  for (const Bytes& payload : stored_payloads) earlier.add_payload(payload, end_wall_time);
+  if (later.get_reset_wall_time()) return {};
+  const Duration start_wall_time =
+      earlier_chain.empty() ? Duration{}
+                            : std::max(earlier.get_gap_wall_time(),
+                                       earlier_chain.front().chunk->wall_time - history_duration);
+  // Without a common record after the gap, this origin may have another run of the source.
+  const auto runs = find_comparable_runs(earlier);
+  const auto is_published = [&](const Run& run) { return later.contains_record(run.get_record()); };
+  const auto is_contradicted = [&](const Run& run) {
+    return earlier.contradicts_record(run.get_record()) ||
+           later.contradicts_record(run.get_record());
+  };
+  const RunIterator end = std::find_if(std::reverse_iterator{runs.end()},
+                                       std::reverse_iterator{runs.begin()}, is_published)
+                              .base();
+  if (end == runs.begin() || std::ranges::any_of(runs, is_contradicted)) return {};
+  const auto is_near_gap = [&](const Run& run) {
+    const Duration wall_time = config_.get_wall_time(run.arrival_time);
+    return wall_time >= start_wall_time &&
+           (end_wall_time == 0us || wall_time <= end_wall_time + max_input_skew);
+  };
+  auto gap_runs = std::ranges::subrange{runs.begin(), end} | std::views::filter(is_near_gap);
+  std::set<ObjectId> missing_ids;
+  for (const Run& run : gap_runs) {
+    if (find_missing_part(run.get_record(), earlier, later))
+      missing_ids.insert(run.get_record().object_id);
+  }
+  std::vector<InputSlice> slices;
+  for (const Run& run : gap_runs) {
+    const ObjectRecord record = run.get_record();
+    const bool is_name =
+        record.kind == RecordKind::announcement && missing_ids.contains(record.object_id);
+    const std::optional<ObjectRecord> part =
+        is_name ? record : find_missing_part(record, earlier, later);
+    if (!part) continue;
+    Bytes bytes;
+    append_object_record(bytes, *part);
+    slices.push_back({share_input(run.arrival_time, {.bytes = bytes})});
+  }
+  return slices;
 }
 
 std::ranges::subrange<ObjectHistory::RunIterator> ObjectHistory::find_comparable_runs(

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "roles/origin/input_listener.h"
+#include "roles/origin/input_retention.h"
 #include "roles/origin/published_objects.h"
 
 namespace fogrelay::origin {
@@ -16,12 +17,11 @@ class ObjectHistory {
  public:
   // `config` and `listener` must outlive *this.
   ObjectHistory(const OriginConfig& config, InputListener& listener)
-      : config_{config}, listener_{listener} {}
+      : config_{config}, listener_{listener}, retention_{config, infinite_past} {}
 
   // `input` is one record. Passes on the part of it that no earlier leader has published.
   void add_input(TimePoint now, const InputData& input);
-  // The input since the newest published chunk, which arrived at `time`, is kept for longer.
-  void set_publication_time(TimePoint time) { publication_time_ = time; }
+  void set_publication_time(TimePoint time) { retention_.set_publication_time(time); }
   // True once this origin has every object that a successor of `chain` must continue. In this and
   // the next method, `chain` is newest first.
   [[nodiscard]] bool poll_overlap(TimePoint now, const std::vector<ChainLink>& chain);
@@ -29,6 +29,11 @@ class ObjectHistory {
   // gap.
   [[nodiscard]] bool continue_chain(TimePoint now, const std::vector<ChainLink>& chain);
   void replay_input(TimePoint now);
+  // The records that belong between `earlier_chain` and `later_chain`, and that `stored_payloads`
+  // lack. Those are of the gap's late chunks, oldest first. Empty if the source restarted near it.
+  [[nodiscard]] std::vector<InputSlice> find_gap(const std::vector<ChainLink>& earlier_chain,
+                                                 const std::vector<Bytes>& stored_payloads,
+                                                 const std::vector<ChainLink>& later_chain) const;
 
  private:
   struct Run {
@@ -50,9 +55,9 @@ class ObjectHistory {
 
   const OriginConfig& config_;
   InputListener& listener_;
+  InputRetention retention_;
   std::deque<Run> runs_;
   std::size_t segment_count_ = 0;  // Since this origin joined the source.
-  TimePoint publication_time_ = infinite_past;
   TimePoint overlap_poll_time_ = infinite_past;
   bool has_overlap_ = false;      // As of overlap_poll_time_.
   std::size_t replay_count_ = 0;  // Of the last elements of runs_.

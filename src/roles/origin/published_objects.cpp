@@ -17,40 +17,54 @@ PublishedObjects::PublishedObjects(const OriginConfig& config, const std::vector
                                    Duration max_depth) {
   Bytes buffer;
   bool follows_missing_chunk = false;
+  bool lacks_gap_time = false;
   for (const ChainLink& link : std::views::reverse(chain)) {
     if (link.depth > max_depth) continue;
     const bool follows_gap = std::exchange(follows_missing_chunk, link.chunk == nullptr);
     if (link.chunk == nullptr) continue;
     const ChunkHeader& header = link.chunk->header;
-    if (follows_gap || header.is_discontinuity) gap_wall_time_ = link.chunk->wall_time;
+    // A standby may learn an epoch's clock only after its first chunks, whose wall time is then 0.
+    lacks_gap_time |= follows_gap || header.is_discontinuity;
+    if (link.chunk->wall_time != 0us && std::exchange(lacks_gap_time, false))
+      gap_wall_time_ = link.chunk->wall_time;
+    if (start_wall_time_ == 0us) start_wall_time_ = link.chunk->wall_time;
     const std::optional<ChunkContent> content =
         open_chunk(link.chunk->sealed_chunk,
                    config.keys->derive_content_key(header.track_id, header.key_id), buffer);
     if (!content || header.format != TrackFormat::cmaf) continue;
     if (header.switch_point) switch_points_.insert(*header.switch_point);
-    ByteView payload = content->payload;
-    while (const std::optional<ObjectRecord> record = read_object_record(payload)) {
-      if (record->kind == RecordKind::reset) {
-        ranges_.clear();
-        switch_points_.clear();
-        reset_wall_time_ = link.chunk->wall_time;
+    add_payload(content->payload, link.chunk->wall_time);
+  }
+}
+
+void PublishedObjects::add_payload(ByteView payload, Duration wall_time) {
+  while (const std::optional<ObjectRecord> record = read_object_record(payload)) {
+    if (record->kind == RecordKind::reset) {
+      ranges_.clear();
+      switch_points_.clear();
+      reset_wall_time_ = wall_time;
+    }
+    if (const std::optional<std::uint64_t> end_offset = find_end_offset(*record)) {
+      Range& range = ranges_[record->object_id];
+      range.start_offset = std::min(range.start_offset, record->offset);
+      range.end_offset = *end_offset;
+      range.is_complete = record->is_last;
+      range.wall_time = wall_time;
+      // A record before the end starts another version.
+      range.bodies.erase(range.bodies.lower_bound(record->offset), range.bodies.end());
+      if (!range.bodies.empty()) {
+        auto& [offset, body] = *range.bodies.rbegin();
+        body.resize(std::min<std::uint64_t>(body.size(), record->offset - offset));
       }
-      if (const std::optional<std::uint64_t> end_offset = find_end_offset(*record)) {
-        Range& range = ranges_[record->object_id];
-        range.end_offset = *end_offset;
-        range.is_complete = record->is_last;
-        range.wall_time = link.chunk->wall_time;
-        // A record before the end starts another version.
-        range.bodies.erase(range.bodies.lower_bound(record->offset), range.bodies.end());
-        if (!range.bodies.empty()) {
-          auto& [offset, body] = *range.bodies.rbegin();
-          body.resize(std::min<std::uint64_t>(body.size(), record->offset - offset));
-        }
-        if (record->kind == RecordKind::data)
-          range.bodies[record->offset].assign(record->body.begin(), record->body.end());
-      }
+      if (record->kind == RecordKind::data)
+        range.bodies[record->offset].assign(record->body.begin(), record->body.end());
     }
   }
+}
+
+std::optional<std::uint64_t> PublishedObjects::find_start_offset(ObjectId id) const {
+  const Range* range = find_value(ranges_, id);
+  return range != nullptr ? std::optional{range->start_offset} : std::nullopt;
 }
 
 bool PublishedObjects::contains_record(const ObjectRecord& record) const {

@@ -20,6 +20,11 @@ class PublishedObjects {
   PublishedObjects(const OriginConfig& config, const std::vector<ChainLink>& chain,
                    Duration max_depth);
 
+  // Adds the records of a later chunk.
+  void add_payload(ByteView payload, Duration wall_time);
+
+  // Of the object's first published byte.
+  [[nodiscard]] std::optional<std::uint64_t> find_start_offset(ObjectId id) const;
   // True if `record` is of a media object, and adds nothing to it.
   [[nodiscard]] bool contains_record(const ObjectRecord& record) const;
   // True if `record` has other bytes than were published, so it is of another version.
@@ -34,6 +39,8 @@ class PublishedObjects {
   [[nodiscard]] bool contains_switch_point(std::uint32_t switch_point) const {
     return switch_points_.contains(switch_point);
   }
+  // Of the oldest chunk that has one. Zero if there is none.
+  [[nodiscard]] Duration get_start_wall_time() const { return start_wall_time_; }
   // Of the newest chunk that follows a discontinuity or a missing chunk. Zero if there is none.
   [[nodiscard]] Duration get_gap_wall_time() const { return gap_wall_time_; }
   // Of the newest chunk with a reset record.
@@ -41,6 +48,7 @@ class PublishedObjects {
 
  private:
   struct Range {
+    std::uint64_t start_offset = max_object_size;
     std::uint64_t end_offset = 0;
     bool is_complete = false;
     Duration wall_time{};                   // Of the last record.
@@ -49,6 +57,7 @@ class PublishedObjects {
 
   std::map<ObjectId, Range> ranges_;
   std::set<std::uint32_t> switch_points_;
+  Duration start_wall_time_{};
   Duration gap_wall_time_{};
   std::optional<Duration> reset_wall_time_;
 };

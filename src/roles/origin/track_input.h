@@ -44,6 +44,8 @@ class TrackInput {
 
   [[nodiscard]] const TrackConfig& get_track() const { return track_; }
   [[nodiscard]] const InputHistory& get_history() const { return history_; }
+  // Empty unless the track is CMAF.
+  [[nodiscard]] const std::optional<ObjectHistory>& get_objects() const { return objects_; }
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }

@@ -141,7 +141,7 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
     term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
   }
-  term_->late_input.fill_gaps(now, chain, input_.get_history());
+  term_->late_input.fill_gaps(now, chain, input_);
   if (!chain.empty() && chain.front().chunk != nullptr) {
     // A key of unknown age is replaced by the next one, which players have already.
     sealer_.backdate_key(std::max(find_key_start_time(chain, services_.peers.get_clocks()),

@@ -404,5 +404,45 @@ TEST_F(CmafFirstTermTest, InputFromLongBeforeTheFirstElectionIsStored) {
   expect_exact_objects(read_late_input(1));
 }
 
+// The parameter is the time in milliseconds from the end of the outage to the leader's crash.
+class CmafLateInputTest : public CmafFailoverTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {}
+
+  void set_election_reachable(bool is_reachable) {
+    for (const std::size_t index : {0, 1, 2})
+      cluster.get_host(index).election.set_reachable(is_reachable);
+  }
+
+  void expect_no_loss_in_a_crash_after(Duration outage_duration) {
+    cluster.stall_duration = outage_duration + 5s;
+    cluster.run_for(outage_duration);
+    set_election_reachable(true);
+    cluster.run_for(std::chrono::milliseconds{GetParam()});
+    cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+    cluster.run_for(12s);
+    expect_exact_objects(read_late_input(cluster.get_leader_index()));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Delays, CmafLateInputTest, testing::Values(900, 1500, 3100));
+
+TEST_P(CmafLateInputTest, SuccessorStoresTheRestOfTheInputFromBeforeTheFirstElection) {
+  set_election_reachable(false);
+  pull_source();
+  cluster.run_for(2s);
+  is_source_stalled = false;
+  expect_no_loss_in_a_crash_after(50s);
+}
+
+TEST_P(CmafLateInputTest, SuccessorStoresTheRestOfTheInputOfALongFailover) {
+  CmafFailoverTest::SetUp();
+  set_election_reachable(false);
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.start_node(0);
+  downloads.at(0) = {};
+  expect_no_loss_in_a_crash_after(50s);
+}
+
 }  // namespace
 }  // namespace fogrelay::origin
