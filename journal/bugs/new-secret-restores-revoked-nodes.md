@@ -19,6 +19,7 @@ and its new secret replaces any other.
 | Keep the old secret on disk, for the ids | The secret may have been replaced because it leaked |
 
 **Limit.** Origins never get the names of accounts, so they cannot sign the converted revocations. A server that was down during `revoke-accounts`, or is new, lacks them until the command is
-repeated. `status` asks for that, with "No origin has signed the controls".
+repeated. `status` asks for that, with "No origin has signed the controls". A model tester showed the reverse too: if a server was down during `restore-accounts` for one of
+several accounts that one command had revoked, it revokes them all again, because its audit log does not say which. `status` then shows "Controls differ" until the command is repeated.
 
 **Tests.** `ControlFileTest.ReplacedSecretKeepsTheRevocationsOfNodesAndAccounts` and `test_replaced_cluster_secret_keeps_the_revocations`.
