@@ -1,5 +1,7 @@
 # A player's request budget
 
+The interval and the deferral were [shortened later](short-repair-delay.md).
+
 ## Problem
 
 Once raises have displaced the extra stripes, each lost stripe became a datagram to an edge. On `match-day.toml`, edges received 4 to 6

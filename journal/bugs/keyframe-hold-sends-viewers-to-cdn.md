@@ -1,6 +1,6 @@
 # The keyframe hold sends viewers to the CDN without any fault.
 
-Status: fixed. Area: Players.
+Status: fixed. Area: Ingest and players.
 
 **Found by** a model tester, with 40 gateways and 10 loaders on a full cluster. Chunks paused for 1.16 s at each keyframe. About a sixth of the loaders
 became `interrupted` and took every segment from the CDN, and the gateways took 4 to 9% of theirs.
