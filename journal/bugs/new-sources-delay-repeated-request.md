@@ -14,3 +14,4 @@ the player showed the cause.
 **Fix.** The choice now knows whether the edge answers and has no backlog. A timeout then means a lost datagram, and the player asks the edge again.
 
 **Test.** `AsksAnIdleEdgeAgainForACatchUpStripeThatNewSourcesLack` skips at each of its three join times without the fix.
+The loop in Chromium had no skip in 297 changes with it.
