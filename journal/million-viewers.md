@@ -6,6 +6,8 @@
    costs CPU time, and no run on one machine has it. Three machines with three full sites answer that, and so size the large run.
 2. **The system.** Do lending, the schedulers' hot spots and the reserve hold when sites are both many and full? 1.2 million homes need 310 GB of memory,
    and one machine has 125. Thirty machines are the fewest that hold one site each.
+3. **The repeat.** After the work on [the kickoff](raises-at-scale.md), the step down and the delay, do the wait to join and the played share hold on 30 full sites? Small
+   experiments have neither a full site's single threads nor 30 neighbors, and the first run failed on both. The same memory needs about 60 machines of 8 cores, for at most 400 core-hours.
 
 ## Three full sites
 
