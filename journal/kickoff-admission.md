@@ -27,6 +27,7 @@ A waiting browser also connects to further edges, which takes their CPU time, an
 | The same with 70% of the reserve | 1.65 | | | |
 
 Changes 1 and 2 were not measured apart on these seeds. The share and the skips did not change. Runs that differ in any decision diverge, so differences of 0.3 s are noise.
+With the other roles' changes up to `a70586e7`, the new seeds 11, 12 and 13 waited 1.15, 0.98 and 1.15 s, and seed 6 waited 1.14 s.
 
 **Wrong guess.** We first dropped change 1, because it gained nothing on seeds 1, 4 and 5: 1.31, 1.67 and 1.03 s with it, against 1.27, 1.21 and 1.25 s. There the joins took the room of revocable raises, and the
 tail was the edges' CPU time in the peak. Three seeds were too few to contain the case.
