@@ -77,5 +77,12 @@ Two sites have 311 and 769 ms with the final design, at a share of 90% and a wai
 No output sizes a buffer from the hold. The library and the MPEG-TS output add none, and a page keeps 0.3 s above the lowest level of the last 2 s. So the picture follows
 the hold, plus 0.48 s. On the full cluster of `test_step_down.py`, on four cores of a busy machine at a raised priority, the median was 0.98 s in four samples of 8 s, and the maximum 1.01 s.
 
-That clock has a keyframe every second. With one every 2 s, the first hold emptied the page's buffer, which raised its target for 30 s: 1.16 s, and then 0.99 s. With one
-every 4 s, the page forgets each hold, and alternates between the rates 1.1 and 0.94: 0.89 to 1.09 s, with two stalls at the start. The page does not yet learn of held chunks.
+That clock has a keyframe every second. With longer intervals the page misjudged the hold, so the browser player now learns of held chunks. An underrun during a hold
+does not raise its target, and its window includes the latest hold. One run each, with a patched clock:
+
+| Keyframe interval | Before | Now |
+|---|---|---|
+| 2 s | 1.16 s for 30 s, and then 0.99 s | 1.02 s |
+| 4 s | 0.89 to 1.09 s, alternating between the rates 1.1 and 0.94 | 1.00 s at the normal rate |
+
+The first one or two holds still stall the picture, for 0.2 to 0.6 s in all. The page of `fogrelay play` does not learn of held chunks, and behaves as before.

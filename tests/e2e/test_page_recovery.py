@@ -11,6 +11,29 @@ POSITION_SCRIPT = """
     const video = {buffered, currentTime: Number(process.argv[1]), readyState: 2, videoWidth: 640};
     new LivePositionController(video).updatePosition(3);
     console.log(video.currentTime);"""
+# The media arrives 0.4 s late once in each keyframe interval. Prints the share of the last 10 s at
+# the normal rate, and the mean lag behind the undelayed media.
+HOLD_SCRIPT = """
+    globalThis.HTMLMediaElement = {HAVE_FUTURE_DATA: 3};
+    let timeMs = 0, endSeconds = 10, normalCount = 0, lagSeconds = 0;
+    performance.now = () => timeMs;
+    const buffered = {length: 1, start: () => 0, end: () => endSeconds};
+    const video = {buffered, currentTime: 9.7, playbackRate: 1, readyState: 4, videoWidth: 640};
+    const controller = new LivePositionController(video);
+    for (; timeMs < 25000; timeMs += 20) {
+        if (timeMs % (1000 * process.argv[1]) >= 400 || timeMs < 1000) {
+            endSeconds = 10 + timeMs / 1000;
+        } else {
+            controller.handleHeldChunk();
+        }
+        video.readyState = endSeconds - video.currentTime < 0.05 ? 2 : 4;
+        if (video.readyState === 4) video.currentTime += 0.02 * video.playbackRate;
+        controller.updatePosition(endSeconds);
+        if (timeMs < 15000) continue;
+        normalCount += video.playbackRate === 1;
+        lagSeconds += 10 + timeMs / 1000 - video.currentTime;
+    }
+    console.log(normalCount / 500, lagSeconds / 500);"""
 GAP_SCRIPT = """
     const buffered = {length: 2, start: (index) => [0, 1.4][index]};
     const video = {buffered, played: {length: 1, start: () => Number(process.argv[1])}};
@@ -172,6 +195,14 @@ def test_last_part_of_a_segment_is_omitted_only_by_a_seek(
 def test_seeks_back_if_the_media_clock_has_passed_the_buffer(position_s, expected_position_s):
     output = run_module("web/player/live_position.js", POSITION_SCRIPT, position_s)
     assert float(output) == pytest.approx(expected_position_s)
+
+
+@pytest.mark.parametrize("keyframe_interval_s", [1, 2, 4])
+def test_keyframe_hold_adds_only_its_own_delay_at_a_steady_rate(keyframe_interval_s):
+    output = run_module("web/player/live_position.js", HOLD_SCRIPT, keyframe_interval_s)
+    normal_rate_share, lag_s = map(float, output.split())
+    assert normal_rate_share == 1
+    assert lag_s == pytest.approx(0.7, abs=0.08)
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,9 @@
 
 export const REPLAY_SECONDS = 60; // How far a viewer of the browser player can seek back.
 const WINDOW_MS = 2000; // Longer than the bursts in which a multiplexer sends audio.
+// The chunks of one keyframe hold are reported less than this far apart.
+const HOLD_TIMEOUT_MS = 400;
+const MAX_HOLD_INTERVAL_MS = 10000;
 export const MIN_TARGET_SECONDS = 0.3;
 // Firefox decodes further ahead, and loses reordered frames whenever its decoder runs out of input:
 // see journal/page-fragments.md.
@@ -91,6 +94,9 @@ export class LivePositionController {
   #targetSeconds = MIN_TARGET_SECONDS;
   #targetChangeTime = 0;
   #wasPlaying = false;
+  #heldChunkTime = -Infinity;
+  #holdStartTime = -Infinity;
+  #holdIntervalMs = Infinity;
   #underrunGuard;
   #startTime = performance.now();
   /** @type {{time: number, endSeconds: number}[]} */
@@ -100,6 +106,16 @@ export class LivePositionController {
   constructor(video) {
     this.#video = video;
     this.#underrunGuard = new UnderrunGuard(video);
+  }
+
+  /** Call it for each chunk that waits in or behind a held keyframe. */
+  handleHeldChunk() {
+    const now = performance.now();
+    if (now - this.#heldChunkTime > HOLD_TIMEOUT_MS) {
+      this.#holdIntervalMs = now - this.#holdStartTime;
+      this.#holdStartTime = now;
+    }
+    this.#heldChunkTime = now;
   }
 
   /**
@@ -112,7 +128,7 @@ export class LivePositionController {
     if (video.buffered.length === 0) return;
     const now = performance.now();
     this.#updateTarget(now);
-    this.#samples = this.#samples.filter((sample) => now - sample.time < WINDOW_MS);
+    this.#samples = this.#samples.filter((sample) => now - sample.time < this.#getWindowMs(now));
     this.#samples.push({ time: now, endSeconds });
     // Each sample is extrapolated to `now`, so that past changes of the rate have no influence.
     const ends = this.#samples.map((sample) => sample.endSeconds + (now - sample.time) / 1000);
@@ -146,10 +162,21 @@ export class LivePositionController {
     this.#underrunGuard.checkPlayback(!hasOpenGop);
   }
 
+  /**
+   * While keyframes are held, the window includes the latest hold.
+   * @param {number} now
+   */
+  #getWindowMs(now) {
+    const isHolding = Math.max(this.#holdIntervalMs, now - this.#holdStartTime) < MAX_HOLD_INTERVAL_MS;
+    return isHolding ? Math.max(WINDOW_MS, this.#holdIntervalMs + HOLD_TIMEOUT_MS) : WINDOW_MS;
+  }
+
   /** @param {number} now */
   #updateTarget(now) {
     const isPlaying = this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
-    const hasUnderrun = this.#wasPlaying && !isPlaying && !this.#video.seeking;
+    // The window allows for a hold, so a higher target would add its delay twice.
+    const isHeld = now - this.#heldChunkTime < HOLD_TIMEOUT_MS;
+    const hasUnderrun = this.#wasPlaying && !isPlaying && !this.#video.seeking && !isHeld;
     this.#wasPlaying = isPlaying;
     if (hasUnderrun || now - this.#targetChangeTime > TARGET_DECAY_INTERVAL_MS) {
       const target = this.#targetSeconds + (hasUnderrun ? 1 : -1) * TARGET_INCREASE_SECONDS;

@@ -78,7 +78,8 @@ void PageOutput::play_chunk(const PlayedChunk& chunk) {
 void PageOutput::report_held_chunk() {
   messages_.handle_held_chunk(now_);
   frame_source_.handle_held_chunk(now_);
-  if (gateway_) gateway_->handle_held_chunk(now_);
+  if (gateway_) return gateway_->handle_held_chunk(now_);
+  if (!cursor_) post_message({{"type", "heldChunk"}});
 }
 
 void PageOutput::restart_output() {

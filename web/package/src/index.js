@@ -167,6 +167,8 @@ export class FogrelayPlayer extends EventTarget {
     switch (message.type) {
       case "segment":
         return this.#media.appendSegment(message);
+      case "heldChunk":
+        return this.#media.handleHeldChunk();
       case "captionData":
         return this.#media.hasOverflowSource ? undefined : this.#captions.addFrame(message);
       case "cue":

@@ -183,6 +183,10 @@ export class MediaBuffer {
     }
   }
 
+  handleHeldChunk() {
+    this.#positionController.handleHeldChunk();
+  }
+
   /** Runs before and after each append, because a hidden tab has no accurate timer. */
   #updatePosition() {
     const mappings = this.#timeMappings;

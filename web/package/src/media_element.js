@@ -177,6 +177,10 @@ export class MediaElement {
     if (this.#buffer && !mimeType) this.#detectStall(segment.timeSeconds);
   }
 
+  handleHeldChunk() {
+    this.#buffer?.handleHeldChunk();
+  }
+
   /** The next segment may be on another timeline. */
   clearMedia() {
     this.#overflowUrl = "";

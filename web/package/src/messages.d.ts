@@ -141,6 +141,8 @@ export type ModuleEvent = {
 
 export type ModuleMessage =
   | Segment
+  // A further chunk waits in or behind a held keyframe.
+  | { type: "heldChunk" }
   | CaptionData
   | { type: "cue"; detail: Cue; bytes: Bytes }
   // The following messages are of that stream.
