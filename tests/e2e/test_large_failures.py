@@ -58,7 +58,9 @@ def test_viewers_step_down_without_a_skip(tmp_path, name):
     assert report["skip_free_fraction"] >= 0.98
 
 
-def run_failure_on_cpu_budget(directory, start_s=34, spread_s=2, keyframe_interval_s=1):
+def run_failure_on_cpu_budget(
+    directory, start_s=34, spread_s=2, keyframe_interval_s=1, event=EVENTS["scattered"]
+):
     """The cores per viewer are those of match-day-real-servers.toml."""
     scenario = SCENARIO
     for old_text, new_text in {
@@ -70,7 +72,7 @@ def run_failure_on_cpu_budget(directory, start_s=34, spread_s=2, keyframe_interv
     }.items():
         scenario = scenario.replace(old_text, new_text)
     path = directory / "scenario.toml"
-    path.write_text(f"{scenario}{EVENTS['scattered']}\n")
+    path.write_text(f"{scenario}{event}\n")
     report = run_bench(directory, path, "--mode", "sim")[1]
     assert report["players"]["admitted"] > 200
     assert report["timeline"][30]["on_time_fraction"] == 1
@@ -88,6 +90,15 @@ def test_viewers_do_not_skip_after_a_loss_late_in_a_keyframe_interval(tmp_path):
     report = run_failure_on_cpu_budget(tmp_path, start_s=35.5, spread_s=0, keyframe_interval_s=2)
     assert report["gap_ms"]["p99"] <= 1000
     assert report["skip_free_fraction"] >= 0.98
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/substitute-stripes.md")
+def test_viewers_do_not_skip_if_their_site_loses_most_nodes_after_a_keyframe(tmp_path):
+    event = 'kind = "power_cut"\nfraction = 0.7'
+    report = run_failure_on_cpu_budget(tmp_path, start_s=34.6, keyframe_interval_s=2, event=event)
+    assert report["gap_ms"]["p99"] <= 2000
+    if report["skip_free_fraction"] < 0.98:
+        raise OpenBugError(report["skip_free_fraction"])
 
 
 def test_low_delay_setting_lowers_the_delay_and_survives_throttled_nodes(tmp_path):
