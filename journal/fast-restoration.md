@@ -30,8 +30,8 @@ All are single runs of the simulator with its CPU model. The step down changed o
 
 | Case | Before | After |
 |---|---|---|
-| Fog nodes stall for 0.8 s (502 viewers, seed 771013) | 477 lowered, the last back after 27 s | 208 lowered; 29 remain after 7 s and 10 after 9 s. Those are the narrow lines, which need 13 s. No `below_entitlement` |
-| Edges stall for 1 s | 472 lowered, 27 s | 258 lowered; all but seven are back after 11 s, because the edges stay saturated for 8 s |
+| Fog nodes stall for 0.8 s (502 viewers, seed 771013) | 477 lowered, the last back after 27 s | 208 lowered; 29 remain after 7 s and 10 after 9 s. Those are the narrow lines, which need 13 s. No `below_entitlement`. With seed 6: 182 lowered, 9 after 7 s, none after 11 s |
+| Edges stall for 1 s | 472 lowered, 27 s | 255 lowered; 12 remain after 11 s, and seven break `below_entitlement`. With seed 5, 15 are lowered and one does |
 | 35% of the nodes return (600 viewers, seeds 1 and 2): the bitrate 10 s after the last one, against that before the cut | 88% (seed 1) | 98 and 95% |
 | Cut of 20% (600 viewers, seed 1): joins pause for | 17 s | 10 s |
 
@@ -52,10 +52,16 @@ Each change by itself, as far as it was separated:
 A join must not overtake a lowered player that then waits for 6 s more. An offered restoration used to count as done. On three sites, joins resumed at 53 s, an edge died at 54 s before its players had switched, and five
 of them broke `join_overtook_lowered_player`. Offered restorations now stop joins too once the episode has lasted 3 s. In the cut of 20% that did not lengthen the pause.
 
+## What failed
+
+Players without sources first waited for the end of the surge without a limit. After the edges' stall the surge lasted 31 s, so 19 stayed lowered, counted as blocked, and revoked every raise. They now wait at most 6 s, and do not count.
+
 ## What still stands in the way
 
 - **Joins still pause for 10 s after a cut of 20%** (17 s before), so leavers' replacements wait. The shortage takes 3 s, and the restoration 6 s, because its last tenth fills the fog nodes and needs whole streams.
   The promise allows no join from 2 s after a lowering until 6 s before that player's next switch, and an edge cannot know that time in advance.
 - **After a stall, the time is the shortage plus one keyframe interval.** The edges are saturated for 4 to 6 s by the stall's repairs, and offer all restorations within 0.5 s after that.
+- After a stall of the edges, their role threads stay 90% busy for 25 s, with few requests. That load is not traced. Three of five traced late players got no offer for over 14 s,
+  and one of them had blamed its own line of 134 Mbps.
 - A player of 0.4.0 reports no secondary stripes. If schedulers are down too, its restoration reserves too little.
 - At a full site, one keyframe can now carry tens of thousands of offers. The CPU model charges them in proportion on small sites, but no full site was run.
