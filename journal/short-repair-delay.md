@@ -53,6 +53,11 @@ Both are kept. The first also covers the fog nodes of 0.4.0. The second costs ab
 A wave of raises at one keyframe sent a catch-up request in each tick. Batches of 100 ms lower the worst second of the kickoff of `match-day-real-servers.toml` from 5.1
 to 4.5 requests, and raise its p99 from 677 to 693 ms.
 
+Without a ladder, a surge for a lack of bandwidth paced the repairs, and `fog-short-of-cpu` fell from 76 to 57% without a skip. Without that surge it has 74.5% on 18 seeds, and 0.4.0
+has 75.0%. But after a cut of 15%, 94 of 119 players then had no skip instead of 98 (the mean of four times). Pacing only the updates to an edge that has refused the player
+gave 98.5. That failed two tests of restarts, so it applies only while the edge also has a backlog, which was measured at one time of the cut. Longer timeouts gained nothing, and
+batched repairs cost `fog-short-of-cpu` 3 points.
+
 ## What was not kept
 
 | Attempt | Result |

@@ -539,7 +539,9 @@ bool EdgeClient::is_paced(TimePoint now) const {
 }
 
 TimePoint EdgeClient::get_paced_time(TimePoint now, const EdgeConnection& edge) const {
-  if (!is_paced(now) && !edge.has_surge(now)) return infinite_past;
+  // Each lost source would otherwise change the request to an edge that has no bandwidth for it.
+  const bool is_edge_short = edge.has_shortfall && edge.queue_delay > 0us;
+  if (!is_paced(now) && !edge.has_surge(now) && !is_edge_short) return infinite_past;
   // The other edges are slow too.
   if (has_surge(now) && !edge.is_home && edge.is_established() && edge.is_awaiting_status &&
       !edges_.get_current().is_silent(now) && &edge != &edges_.get_current())
