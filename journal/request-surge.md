@@ -104,7 +104,7 @@ second; the targets are 2 and 5. Its cut of 5% is a surge, so the mean bitrate f
 ## Open
 
 - **A loss late in the keyframe interval.** The players have released the keyframe, so the edge must supply the rest of the old rendition to all of them. With keyframes
-  every 2 s and a bitrate peak, 92% skipped, with a gap of 1.3 s at p99; 9% did without a CPU limit. A hold of the whole interval needs a longer deadline.
+  every 2 s and a bitrate peak, 92% skipped, with a gap of 1.3 s at p99; 9% did without a CPU limit. A hold of the whole interval needs a longer deadline. [Substitute stripes](substitute-stripes.md) now cover it.
 - **All fog nodes lost,** with a lowest rendition of 300 kbps: 36 to 68% of the chunks are on time in the next 7 s. All cores are saturated, because a chunk is 20 datagrams however small it
   is. By calculation they take 94 of a viewer's 145 µs, before any request. Several stripes in one datagram would remove that.
 - **The return.** 10 s after the nodes return, the bitrate is at 81% of its earlier value.

@@ -18,7 +18,7 @@ without a CPU limit, and one run each, in which the fault starts at a keyframe. 
 | Hold each keyframe, and switch there to the lowest rendition | The default |
 | The same early decision without a hold | The setting `low_delay`. With 260 viewers it survives a scattered loss of 35% (99 to 100% without a skip), because most keep enough nodes to finish the interval. Throttled nodes defeat it: 15%, against 100% |
 | Play both renditions, and let the output take frames back | Not built. It passes a moment to the output twice, which `order` forbids, and MPEG-TS and HLS cannot do it |
-| Surviving nodes send further stripes of the *old* rendition from their backlog | Not built. By calculation the last chunk is 0.4 s late after a scattered loss of 35%, without any hold. It does nothing for a player that loses all its nodes, as in a regional cut |
+| Surviving nodes send further stripes of the *old* rendition from their backlog | [Built later](substitute-stripes.md). By calculation the last chunk is 0.4 s late after a scattered loss of 35%, without any hold. It does nothing for a player that loses all its nodes, as in a regional cut |
 | A deadline of 2.5 s | Not needed, and not tried. The switch fits in 2 s |
 
 ## Design

@@ -1,6 +1,6 @@
 # A player that steps down at a fresh keyframe gets no secondary stripes for its first chunk.
 
-Status: fixed. Area: Fog nodes.
+Status: fixed. Area: Delivery.
 
 **Found by** a trace of [the immediate step down](../substitute-stripes.md): 46 of 65 viewers that skipped lacked the lowest rendition's first chunk.
 

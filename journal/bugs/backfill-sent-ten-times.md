@@ -1,6 +1,6 @@
 # In a mass step down, edges send the lowest rendition's first chunks to each fog node several times.
 
-Status: fixed. Area: Edges.
+Status: fixed. Area: Delivery.
 
 **Found by** counting feed stripes in a cut of 20%: 9,000 to 13,000 backfill stripes for 500 viewers, or half a second of the edges' capacity.
 One such run broke `direct_stripe_stopped`.
