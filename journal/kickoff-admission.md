@@ -35,8 +35,8 @@ tail was the edges' CPU time in the peak. Three seeds were too few to contain th
 ## What it costs
 
 - A cut in the second in which that share is in use finds 60% of the reserve. With a cut of 5% in the kickoff and its peak, on two sites, nobody skipped or was lowered with the joins' share, and 0.1% without it (one run each).
-- Edges now admit in more states in which the promise allows it. In `random-8810017` with `ladder,browsers`, an edge admitted a player while another's overload was covered. The answer was lost, and the edge repeated
-  it in a partition of 0.3 s between all edges and the origins. No edge then counts as room, so that breaks `admitted_during_overload`. An edge withdraws an offer only after 1.5 s, because the player may have it. This is open.
+- Edges now admit in more states in which the promise allows it. In `random-8810017` with `ladder,browsers`, an edge admits a player while another's overload is covered, 63 ms after
+  all edges have lost the origins. No edge then counts as room, so that breaks `admitted_during_overload`. [This is open](bugs/lost-admission-repeats-in-an-origin-partition.md).
 
 ## What stands in the way
 
