@@ -35,8 +35,7 @@ at which all edges lose the origins. An edge detects that only from missing stat
 With the partition at 12.1 s, the edge sends the admission 75 ms **before** the fault, and the player receives it during the fault. The rule counts an admission at both times, and the edge cannot recall a
 datagram in flight. So no timeout at the edge removes the violation. It takes the last option, or a decision that the promise allows a detection delay after a cover is lost, as it does after an overload starts.
 
-## A second defect
+## A second defect, which is fixed
 
-`AdmissionController::update_conditions` measures the hold until now. If the origins fall silent in a covered shortfall, joins therefore stop after 150 ms, but resume after 500 ms, and the edge is unavailable only after 1 s.
-`StopsJoinsIfTheOriginsFallSilentDuringACoveredShortfall` shows it if it runs a further tick of 500 ms. No known schedule does. The second option fixes that test: compare `status_time_ - uncovered_time` with the hold, and
-initialize `status_time_` in the constructor. It is not applied: it lengthens each hold by up to 100 ms, and we have not measured that on the saved schedules or in a kickoff.
+`AdmissionController::update_conditions` measured the hold until now. If the origins fell silent in a covered shortfall, joins therefore stopped after 150 ms, but resumed after 500 ms, and the edge is unavailable only after 1 s.
+The second option fixes that, and lengthens each hold by up to 100 ms. `StopsJoinsIfTheOriginsFallSilentDuringACoveredShortfall` fails without it.

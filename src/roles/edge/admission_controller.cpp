@@ -29,7 +29,8 @@ AdmissionController::AdmissionController(EdgeContext& context, const ClientIdent
       players_(players),
       feeds_(feeds),
       exchange_(context.config, context.config.site_id, identity, context.paced_network),
-      warm_time_(now + warm_up_duration) {}
+      warm_time_(now + warm_up_duration),
+      status_time_(now) {}
 
 void AdmissionController::handle_report(TimePoint now, PeerIndex peer,
                                         const HeadroomReport& request) {
@@ -158,7 +159,9 @@ void AdmissionController::update_conditions(TimePoint now) {
   const std::optional<TimePoint> overload_start_time = overload_.get_overload_start_time();
   const TimePoint uncovered_time =
       now - status_time_ > max_status_silence ? shortfall_time_ : shortage_time_;
-  const bool has_shortage = overload_start_time || now - uncovered_time < shortage_hold_duration;
+  // Only a later status ends the hold. If `now` did, joins could resume in an origin partition.
+  const bool has_shortage =
+      overload_start_time || status_time_ - uncovered_time < shortage_hold_duration;
   const ByteRate stream_rate = get_largest_stream_rate();
   const RenditionPlanner& renditions = players_.get_renditions();
   const std::uint32_t lowered_count =

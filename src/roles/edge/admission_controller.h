@@ -64,7 +64,7 @@ class AdmissionController {
   TimePoint break_time_ = infinite_past;
   TimePoint shortage_time_ = infinite_past;   // When an origin's sum last showed a shortage.
   TimePoint shortfall_time_ = infinite_past;  // When one last showed any shortfall.
-  TimePoint status_time_ = infinite_past;     // Of any origin.
+  TimePoint status_time_;                     // Of any origin, or of the construction.
   TimePoint sample_time_;
   TimePoint report_time_;
 };

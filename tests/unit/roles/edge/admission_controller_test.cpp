@@ -46,7 +46,17 @@ TEST_F(AdmissionControllerTest, StopsJoinsOnlyWhileTheShortfallsExceedTheSpareRa
   controller.handle_status(now, {.balance = CapacityBalance{{1100}, {1000}}});
   controller.handle_status(now, {});  // Of an origin that some edge does not reach.
   EXPECT_EQ(run_tick(25ms), BudgetReason::shortage);
-  EXPECT_EQ(run_tick(1s), BudgetReason::capacity);
+  controller.handle_status(now += 1s, {});
+  EXPECT_EQ(run_tick(25ms), BudgetReason::capacity);
+}
+
+TEST_F(AdmissionControllerTest, ResumesJoinsOnlyWithAStatusThatFollowsTheShortageBy500Ms) {
+  const OriginStatus covered_status{.balance = CapacityBalance{{900}, {1000}}};
+  controller.handle_status(now, {.balance = CapacityBalance{{1100}, {1000}}});
+  controller.handle_status(now += 400ms, covered_status);
+  EXPECT_EQ(run_tick(125ms), BudgetReason::shortage);
+  controller.handle_status(now, covered_status);
+  EXPECT_EQ(run_tick(25ms), BudgetReason::capacity);
 }
 
 TEST_F(AdmissionControllerTest, IdleEgressCoversTheSkipsOfAnOverloadedEdgeButNoLoweredPlayer) {
@@ -68,6 +78,7 @@ TEST_F(AdmissionControllerTest, StopsJoinsIfTheOriginsFallSilentDuringACoveredSh
   controller.handle_status(now, {.balance = CapacityBalance{{900}, {1000}}});
   EXPECT_EQ(run_tick(125ms), BudgetReason::capacity);
   EXPECT_EQ(run_tick(50ms), BudgetReason::shortage);
+  EXPECT_EQ(run_tick(500ms), BudgetReason::shortage);
   controller.handle_status(now, {.balance = CapacityBalance{{900}, {1000}}});
   EXPECT_EQ(run_tick(25ms), BudgetReason::capacity);
 }
