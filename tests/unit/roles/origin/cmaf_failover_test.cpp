@@ -22,7 +22,9 @@ struct Download {
 // Origin 0 leads first. The source is chunked, and each origin divides the frames differently.
 class CmafFailoverTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { start_first_term(); }
+
+  void start_first_term() {
     pull_source();
     cluster.run_for(2s);
     is_source_stalled = false;
@@ -436,7 +438,7 @@ TEST_P(CmafLateInputTest, SuccessorStoresTheRestOfTheInputFromBeforeTheFirstElec
 }
 
 TEST_P(CmafLateInputTest, SuccessorStoresTheRestOfTheInputOfALongFailover) {
-  CmafFailoverTest::SetUp();
+  start_first_term();
   set_election_reachable(false);
   cluster.kill_origin(0, fakes::DiskState::kept);
   cluster.start_node(0);
