@@ -39,11 +39,25 @@ Figures are from the simulator with the servers' CPU time, one run each. Other c
 | No shortage among players on the lowest rendition | `transient-full-ladder-outage`: 4,000 skips to 360, as in 0.4.0 |
 | After a gap in all arrivals, the switch waits 0.25 s for the sources | Slow nodes: 250 skips to 90; 0.4.0 has 310 |
 | An edge with spare CPU time refuses only after 0.8 s of losses | Outage: 84% skip to 14%, and 96% lowered to 12%. 0.4.0: 20 and 63%. Throttled: 0 to 1.2% skip |
+| A standing backlog in a surge revokes raises, enough to drain it within the deadline | `cut-offset`, seed 801, where every stripe is granted and the backlog stays at 1 s: 5.4 to 0.8% skip, 4.5 to 0.6% lowered, lowest share 84 to 82% |
+
+## Results on new seeds
+
+These precede the last row above.
+
+| Case | Result | Target |
+|---|---|---|
+| A, seeds 11, 21 and 22 | 0.2, 0 and **40%** lowered; lowest share 90, 91 and **59%**. The cut of seed 22 takes about 4 points more of the supply than that of 21, and had 15 `rendition_lowered` | 2%; 85% |
+| B-cut, seeds 1 and 11 | 0.2 and 0.5% lowered; share 90% | The same |
+| `match-day-real-servers`, scale 0.25, seed 11 | 0.1% lowered; share 90% | The same |
+| C, 20%, seeds 21 to 25 | 5.4, 2.0, 0.8, 0, 2.4% skip: mean 2.1 | 7% |
+| C, 35%, seeds 21 to 25 | 16.6, 30.3, 0.8, 5.4, 15.8%: mean **13.8** | 12% |
 
 ## What failed, and wrong guesses
 
 - **Bandwidth is the limit.** CPU time binds first: at a load of 55%, a cut of 5% already queues input for 0.3 s. In a collapse, a viewer sends 8 requests a second. About half are repairs,
   and a quarter are the link estimator's polls, which no pacing had covered.
+- **Other remedies for a standing backlog.** Half the revocations: 5.3% skip, and a share of 87%. A refusal at a backlog of 0.9 s: 1.7% skip, but 9.6% lowered.
 - **A limit of direct stripes for each player,** so that those who lost most go first. Not built. Grants cannot be revoked, so the edge is full by the time that it knows the total.
 - **Lowering players whose stripes are granted** in a shortage: 45 to 43% skip on the CPU budget. It has no evidence either.
 - **An alert.** We first sent offers without a refusal, which extended the hold to 1.44 s. It saved skips until substitutes existed, and then only delayed every viewer.

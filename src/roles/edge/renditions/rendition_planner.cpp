@@ -380,6 +380,15 @@ void RenditionPlanner::restore_players(TimePoint now) {
   }
 }
 
+// A cut that takes the whole reserve leaves no egress with which its backlog could drain.
+ByteRate RenditionPlanner::get_drain_rate(TimePoint now) const {
+  const Duration backlog = context_.get_excess_backlog();
+  if (!context_.surge.has_surge(now) || backlog <= get_backlog_budget(context_.settings) / 2)
+    return {};
+  return context_.ledger.get_capacity() *
+         (to_seconds(backlog) / to_seconds(context_.settings.playout_deadline));
+}
+
 ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& audience) const {
   const Ledger& ledger = context_.ledger;
   const double own_share = get_own_share(audience);
@@ -404,6 +413,7 @@ ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& 
           ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
           : 0;
   return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, tolerated_rate),
+                   get_drain_rate(now) + std::min(ByteRate{}, survey_.playing_change),
                    mean_rate * shortfall_count + std::min(ByteRate{}, survey_.playing_change),
                    ByteRate{} - get_own_raise_budget(audience, *survey_.raised.back().track)});
 }
@@ -424,7 +434,7 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   // put as many players at risk as are starved already.
   const ByteRate max_rate =
       std::max({ledger.get_budget(Demand::ordinary_grant).rate / 2,
-                ledger.get_capacity() * min_revocation_share,
+                ledger.get_capacity() * min_revocation_share, get_drain_rate(now) * 2,
                 audience.get_mean_entitlement() * ledger.get_starved_count()});
   for (const SwitchCandidate& candidate : std::views::reverse(candidates)) {
     const EdgeTrack* target = candidate.find_target(level);

@@ -84,6 +84,8 @@ class RenditionPlanner {
   [[nodiscard]] double get_switch_share(const SwitchCandidate& candidate,
                                         const EdgeTrack& target) const;
   void restore_players(TimePoint now);
+  // What revocations must free because of the egress backlog.
+  [[nodiscard]] ByteRate get_drain_rate(TimePoint now) const;
   [[nodiscard]] ByteRate get_revocation_demand(TimePoint now, const Audience& audience) const;
   void revoke_raises(TimePoint now, const Audience& audience);
   // What a switch above the entitlement may reserve.
