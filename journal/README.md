@@ -69,6 +69,10 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [schedule-failures](schedule-failures.md): Unmeasured narrow lines, needless step downs, and the admission to a next match.
 - [switch-in-place](switch-in-place.md): A rendition switch keeps its fog nodes, so that revocations are cheap and a cut costs no picture.
 - [request-surge](request-surge.md): Unrequested offers and paced requests, so that players step down within the edges' CPU time.
+- [step-down-on-refusal](step-down-on-refusal.md): Stepping down only on the edge's refusal, and a keyframe hold of 0.5 s.
+- [substitute-stripes](substitute-stripes.md): Surviving fog nodes complete a released keyframe interval, in place of the long hold.
+- [fast-restoration](fast-restoration.md): Restoring many viewers at one keyframe, on the fog nodes that they have kept.
+- [raises-at-scale](raises-at-scale.md): Rules that allowed raises on two sites, and stopped them on thirty.
 - [step-down](step-down.md): Holding keyframes, so that players switch down without a skip when a third of the fog nodes fail, and lending the reserve to raises.
 - [rendition-mix](rendition-mix.md): The first way of choosing a rendition for each join. *Replaced in part* by [entitlements](entitlements.md).
 - [rendition-switch](rendition-switch.md): Switching at a shared keyframe without receiving both renditions.
@@ -221,6 +225,11 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [socket-swarm](socket-swarm.md): Running thousands of nodes on real sockets in real time.
 - [time-dilation](time-dilation.md): A clock that waits for the slowest host, shared chunks, and the plan for 1.2 million viewers.
 - [where-the-time-goes](where-the-time-goes.md): The report's phases, causes, sites and hosts.
+- [match-day-experiments](match-day-experiments.md): Measuring and testing match day on small sites.
+- [kickoff-admission](kickoff-admission.md): Joins in a bitrate peak at the end of a kickoff.
+- [site-query](site-query.md): A browser learns its site from an ICE check, without a second connection.
+- [short-repair-delay](short-repair-delay.md): A shorter deferral of repairs, and where the remaining delay is.
+- [sockets-cpu](sockets-cpu.md): Match day on sockets in real time, and the signature tables that we did not keep.
 - [million-viewers](million-viewers.md): The run of 1.2 million viewers, where its time goes, and what 12 and 65 million would need.
 - [large-run-limits](large-run-limits.md): The merge's memory, real packet loss between hosts, and the CPU time of a run of 12 million viewers.
 - [scale-out](scale-out.md): Growing a run from 8 machines to 300.
