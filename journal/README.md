@@ -309,9 +309,10 @@ model testers and a code review made at that commit.
 - [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
 - [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
+- [restarted-origin-wins-late-election](bugs/restarted-origin-wins-late-election.md): If the active origin restarts during an outage of etcd and wins the next election, `fetch` lacks input that both standbys have. *Open.*
 - [resumed-rendition-cancels-delay](bugs/resumed-rendition-cancels-delay.md): A rendition that resumed just before a failover made the other renditions lose their input's skew.
 - [rollback-wins-reserved-epoch](bugs/rollback-wins-reserved-epoch.md): After a rollback within 7 s of an election, two leaders could use one epoch.
-- [rtmp-failover-omits-stored-frame](bugs/rtmp-failover-omits-stored-frame.md): With RTMP, a failover can truncate or omit a frame in `fetch --output`. *Open.*
+- [rtmp-failover-omits-stored-frame](bugs/rtmp-failover-omits-stored-frame.md): With RTMP, a failover could truncate or omit a frame in `fetch --output`.
 - [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
 - [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
 - [stale-edge-abandons-played-chunks](bugs/stale-edge-abandons-played-chunks.md): After the origins restarted, a stale edge made them abandon 20 s of played chunks.
@@ -326,6 +327,10 @@ model testers and a code review made at that commit.
 - [account-change-skips-held-keyframe](bugs/account-change-skips-held-keyframe.md): A change of account skipped a verified keyframe that the player held for a switch.
 - [admission-lacks-first-key](bugs/admission-lacks-first-key.md): A player that was admitted just after `start-match` lacked the first key, and skipped delivered chunks.
 - [announced-key-hides-missed-break](bugs/announced-key-hides-missed-break.md): A paused viewer logged a short break as skips if the next match started with a new epoch.
+- [backfill-omits-fresh-keyframe](bugs/backfill-omits-fresh-keyframe.md): A player that steps down at a fresh keyframe gets no secondary stripes for its first chunk.
+- [backfill-sent-ten-times](bugs/backfill-sent-ten-times.md): In a mass step down, edges send the lowest rendition's first chunks to each fog node several times.
+- [bitrate-peak-overloads-edges-with-repairs](bugs/bitrate-peak-overloads-edges-with-repairs.md): A bitrate peak on a fully raised system overloads the edges with requests.
+- [borrower-counts-nodes-that-no-loan-has](bugs/borrower-counts-nodes-that-no-loan-has.md): A borrower expected more nodes than one loan can have.
 - [break-logged-as-skips](bugs/break-logged-as-skips.md): A player that missed `end-match` logged the chunks of the break as skips.
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
 - [break-without-chunks-omits-skips](bugs/break-without-chunks-omits-skips.md): A player that is offline for a whole break without input logs none of the chunks that it missed.
@@ -334,7 +339,7 @@ model testers and a code review made at that commit.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
 - [chunks-named-after-player-left-track](bugs/chunks-named-after-player-left-track.md): A player gave only a gap notice for chunks that edges named after it had left their track.
 - [closed-connection-loses-stripes](bugs/closed-connection-loses-stripes.md): A player can skip a chunk whose last stripes arrive on a connection that it has closed.
-- [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps. *Open.*
+- [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps.
 - [cut-within-reserve-causes-skips](bugs/cut-within-reserve-causes-skips.md): A cut of 5% can cause skips although the reserve covers it. *Open.*
 - [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stopped all joins for 12 s if a few viewers skipped.
 - [decodable-chunk-is-skipped](bugs/decodable-chunk-is-skipped.md): Under severe faults, a player skipped chunks of which 20 intact stripes had arrived in time.
@@ -356,8 +361,10 @@ model testers and a code review made at that commit.
 - [edge-restart-shuffles-released-players](bugs/edge-restart-shuffles-released-players.md): A restart of the edges shuffles the queue order of players up to 0.2.0. *Open.*
 - [edge-with-half-its-cpu-time](bugs/edge-with-half-its-cpu-time.md): With half its CPU time, an edge can deliver under 45% and delay its feeds. *Open.*
 - [edges-isolated-for-whole-break-omit-skips](bugs/edges-isolated-for-whole-break-omit-skips.md): If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks.
+- [edges-overestimate-a-cluster-of-unequal-sites](bugs/edges-overestimate-a-cluster-of-unequal-sites.md): With more than nine unequal edges, each overestimated the cluster's capacity and audience.
 - [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [ended-without-a-record](bugs/ended-without-a-record.md): A player reported `ended` without the record, left chunks in a `gap`, and logged others before their deadline.
+- [exit-after-late-chunk-reports-no-gap](bugs/exit-after-late-chunk-reports-no-gap.md): A player that exited just after it had played a late chunk reported no gap.
 - [failover-keeps-key-in-break](bugs/failover-keeps-key-in-break.md): After a failover just after `end-match`, the key of the match sealed the break.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
@@ -381,14 +388,21 @@ model testers and a code review made at that commit.
 - [lending-leaves-slots-idle](bugs/lending-leaves-slots-idle.md): Lending leaves up to 5% of a full cluster's fog slots idle on some seeds. *Open.*
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
+- [lost-admission-repeats-in-an-origin-partition](bugs/lost-admission-repeats-in-an-origin-partition.md): An admission coincides with the start of an origin partition. *Open.*
+- [lowered-serial-hides-match-end](bugs/lowered-serial-hides-match-end.md): After all servers had lost their state during a match, running players missed its end and logged the break as skips.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
 - [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`.
 - [missed-range-limit-drops-silently](bugs/missed-range-limit-drops-silently.md): At 1,024 missed ranges, the oldest was dropped without a skip, a `gap` or a count.
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node did not yield on a nearly full uplink.
+- [new-sources-delay-repeated-request](bugs/new-sources-delay-repeated-request.md): A joining player waits for its new fog nodes in turn, and skips a chunk that its idle edge has.
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
+- [one-lowered-player-stops-all-raises](bugs/one-lowered-player-stops-all-raises.md): One lowered or starved player anywhere stopped the raises of every edge.
+- [one-slow-search-revokes-raises](bugs/one-slow-search-revokes-raises.md): One slow search for fog nodes made a whole NAT class expensive, and revoked raises.
 - [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skipped up to 0.4 s early if an origin failed over while an edge's outgoing packets were delayed by 0.8 s.
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
+- [paused-browser-skips-decodable-chunks](bugs/paused-browser-skips-decodable-chunks.md): After a long pause across a restart of all origins, a browser skips chunks that it could decode. *Open.*
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
+- [peak-supply-starts-at-cluster-total](bugs/peak-supply-starts-at-cluster-total.md): With many sites, cheap raises and restorations were off for the first 13 to 23 minutes.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
 - [player-stays-with-edge-behind-mtu-black-hole](bugs/player-stays-with-edge-behind-mtu-black-hole.md): Players stayed with an edge whose large packets were lost, and skipped although another edge was idle.
 - [players-leave-working-fog-nodes](bugs/players-leave-working-fog-nodes.md): If UDP was blocked only to the edges, players left their working fog nodes and starved.
@@ -442,6 +456,7 @@ model testers and a code review made at that commit.
 - [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
 - [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
 - [switch-after-outage-omits-skips](bugs/switch-after-outage-omits-skips.md): A player that switches renditions just after an outage of all edges may log only a gap.
+- [switch-keeps-earlier-keyframe-held](bugs/switch-keeps-earlier-keyframe-held.md): A step down at a later keyframe made the player skip the interval that it held.
 - [too-few-stripes-to-locate-errors](bugs/too-few-stripes-to-locate-errors.md): Without an audit, a player can skip a chunk that has exactly 20 intact stripes among corrupt ones. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
 - [unproven-skip-is-guessed](bugs/unproven-skip-is-guessed.md): A chunk of a break was logged as a skip if only some of its stripes arrived.
@@ -449,6 +464,7 @@ model testers and a code review made at that commit.
 - [updates-flood-in-a-stall](bugs/updates-flood-in-a-stall.md): While the input stalled and an edge drained, a player sent over 1,000 updates a second.
 - [viewers-stay-on-rendition-without-video](bugs/viewers-stay-on-rendition-without-video.md): Viewers never left a rendition that had lost its video while its audio or tables continued.
 - [viewers-wait-beside-idle-edges](bugs/viewers-wait-beside-idle-edges.md): Viewers waited at four full edges while other edges were idle.
+- [viewers-without-fog-nodes-are-never-raised](bugs/viewers-without-fog-nodes-are-never-raised.md): At a full site with idle fog slots, viewers without fog nodes were never raised.
 - [viewers-without-fog-nodes-wait](bugs/viewers-without-fog-nodes-wait.md): On a full cluster with a queue, later viewers overtake those without fog nodes indefinitely.
 - [waiting-device-ends-admitted-session](bugs/waiting-device-ends-admitted-session.md): An account's waiting device took the bandwidth of its admitted one in a short outage.
 - [waiting-viewer-blocks-all-joins](bugs/waiting-viewer-blocks-all-joins.md): One waiting viewer of a stream without input blocked the viewers behind it.
@@ -483,7 +499,7 @@ model testers and a code review made at that commit.
 - [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match.
 - [name-with-dash-h-prints-help](bugs/name-with-dash-h-prints-help.md): A name that started with `-h` made `revoke-accounts` print its help and exit with 0.
 - [named-viewer-plays-renamed-track](bugs/named-viewer-plays-renamed-track.md): A viewer who had selected a stream by name played the stream that took its track.
-- [new-secret-restores-revoked-nodes](bugs/new-secret-restores-revoked-nodes.md): A cluster secret that is replaced without a rotation discards the revocations of nodes and accounts. *Open.*
+- [new-secret-restores-revoked-nodes](bugs/new-secret-restores-revoked-nodes.md): A cluster secret that was replaced without a rotation discarded the revocations of nodes and accounts.
 - [new-secret-restores-revoked-operator](bugs/new-secret-restores-revoked-operator.md): A new cluster secret restored revoked operators.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
 - [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips.
@@ -502,7 +518,7 @@ model testers and a code review made at that commit.
 - [repeated-start-match-stops-viewers](bugs/repeated-start-match-stops-viewers.md): A repeated start-match stopped viewers in the middle of the match.
 - [replaced-enrolment-secret-keeps-tokens](bugs/replaced-enrolment-secret-keeps-tokens.md): Replacing a leaked enrolment secret, even with a rotation, ended no access.
 - [required-subject-matches-one-word](bugs/required-subject-matches-one-word.md): `required_claim = "sub"` with the value `smith` admitted the account `john smith`.
-- [restore-looks-like-first-deployment](bugs/restore-looks-like-first-deployment.md): If no machine with the cluster's controls answers, a restored cluster can admit revoked accounts. *Open.*
+- [restore-looks-like-first-deployment](bugs/restore-looks-like-first-deployment.md): If no machine with the cluster's controls answered, a restored cluster could admit revoked accounts.
 - [resumed-device-stops-running-stream](bugs/resumed-device-stops-running-stream.md): A device that resumed after 17 to 25 s stopped the stream that the viewer had moved to.
 - [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement.
 - [returning-viewer-denied-on-reused-track](bugs/returning-viewer-denied-on-reused-track.md): A returning viewer with an unrestricted token was denied for good.
@@ -661,6 +677,7 @@ model testers and a code review made at that commit.
 - [last-request-of-match-counts-twice](bugs/last-request-of-match-counts-twice.md): The last credit request of a match counted twice if the scheduler restarted in the break.
 - [last-session-record-lacks-stripes](bugs/last-session-record-lacks-stripes.md): `sessions` showed "0/0" stripes if a viewer left at the start of a minute.
 - [last-skips-lost-during-transport-change](bugs/last-skips-lost-during-transport-change.md): `sessions` lacked the last skips of a player that exited during a change of transport.
+- [lost-disk-is-not-exported](bugs/lost-disk-is-not-exported.md): After the only site, or two neighbors, had lost their disks, the export omitted their credit and exited with 0.
 - [lost-disk-loses-credit](bugs/lost-disk-loses-credit.md): A lost disk cost a scheduler's last minute and all of an edge's figures, and let receipts count twice.
 - [lost-request-after-restart-loses-credit](bugs/lost-request-after-restart-loses-credit.md): One lost packet after a scheduler's restart lost a player's credit of the whole downtime.
 - [lost-update-loses-counts](bugs/lost-update-loses-counts.md): A player's counts of played and skipped chunks were lost with an update that the network dropped.
@@ -669,7 +686,7 @@ model testers and a code review made at that commit.
 - [new-enrolment-discards-receipts](bugs/new-enrolment-discards-receipts.md): A node that fetched a changed enrolment in a scheduler's outage discarded its receipts.
 - [new-scheduler-drops-first-request](bugs/new-scheduler-drops-first-request.md): The scheduler of a new site dropped a player's first request for credit.
 - [node-restart-loses-receipts](bugs/node-restart-loses-receipts.md): A fog node that restarted while its scheduler was down lost all its receipts.
-- [partitioned-site-is-removed-without-copy](bugs/partitioned-site-is-removed-without-copy.md): If a site is removed while it is cut off from the next one, the export omits its uncopied files and exits with 0. *Open.*
+- [partitioned-site-is-removed-without-copy](bugs/partitioned-site-is-removed-without-copy.md): If a site was removed while it was cut off from the next one, the export omitted its uncopied files and exited with 0.
 - [policer-reported-as-shortage](bugs/policer-reported-as-shortage.md): A viewer behind a policer is occasionally reported as lowered for lack of capacity. *Open.*
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
 - [receipts-expire-early](bugs/receipts-expire-early.md): An outage of 9 minutes lost up to 43% of the held receipts.
@@ -700,12 +717,13 @@ model testers and a code review made at that commit.
 - [backup-multiplex-changes-channel](bugs/backup-multiplex-changes-channel.md): A backup multiplex with other program numbers changed the primary's channel permanently.
 - [backup-multiplex-replaces-single-program](bugs/backup-multiplex-replaces-single-program.md): A backup multiplex relayed another channel, although it listed the primary's only program.
 - [backup-with-shared-timestamps-gets-primary-headers](bugs/backup-with-shared-timestamps-gets-primary-headers.md): A backup that shared the primary's timestamps got the primary's codec headers.
-- [cached-timestamp-restarts-source](bugs/cached-timestamp-restarts-source.md): Each new creation time in a cached initialization segment restarts the source. *Open.*
+- [cached-timestamp-restarts-source](bugs/cached-timestamp-restarts-source.md): Each new creation time in a cached initialization segment restarted the source.
 - [cdn-continuation-truncates-segment](bugs/cdn-continuation-truncates-segment.md): A segment that continued from the CDN was truncated, and ended as a complete response.
 - [changed-playlist-query-is-ignored](bugs/changed-playlist-query-is-ignored.md): If a multivariant playlist changes only its playlists' query, the stream can stay stopped.
 - [clock-step-restarts-source](bugs/clock-step-restarts-source.md): A backward step of the packager's clock restarts the source. *Open.*
 - [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
 - [closed-requests-lock-out-device](bugs/closed-requests-lock-out-device.md): A home gateway counts a device's closed requests toward its limit of 12 responses. *Open.*
+- [cut-within-the-reserve-lowers-viewers](bugs/cut-within-the-reserve-lowers-viewers.md): A power cut of 5% lowered up to 86% of the viewers, although the edges could carry them.
 - [damaged-header-file-is-published](bugs/damaged-header-file-is-published.md): A damaged `.header` file was signed and served.
 - [dead-standby-edges](bugs/dead-standby-edges.md): A player whose standby edges were dead skipped chunks without having asked a second live edge.
 - [delayed-playlist-upload-resets-stream](bugs/delayed-playlist-upload-resets-stream.md): A playlist whose first connection completed after later versions reset the stream.
@@ -735,6 +753,7 @@ model testers and a code review made at that commit.
 - [independent-sequence-numbers-prevent-switch](bugs/independent-sequence-numbers-prevent-switch.md): Viewers could not switch between HLS variants with different media sequence numbers.
 - [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *A limit.*
 - [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
+- [keyframe-hold-sends-viewers-to-cdn](bugs/keyframe-hold-sends-viewers-to-cdn.md): The keyframe hold sends viewers to the CDN without any fault.
 - [keyframe-start-repeats-after-skip](bugs/keyframe-start-repeats-after-skip.md): After a skip, MPEG-TS output had the first bytes of a keyframe twice if it started inside a PES packet.
 - [ladder-drops-backup-audio](bugs/ladder-drops-backup-audio.md): In a ladder, the backup's audio did not start before its first keyframe.
 - [ladder-stays-split-after-input-loss](bugs/ladder-stays-split-after-input-loss.md): A loss of 0.6 s left one rendition on the backup encoder for good.
@@ -757,7 +776,7 @@ model testers and a code review made at that commit.
 - [missing-video-not-explained](bugs/missing-video-not-explained.md): Missing video was not explained while the audio continued.
 - [multichannel-opus-becomes-noise](bugs/multichannel-opus-becomes-noise.md): Opus with more than two channels was converted to noise.
 - [needed-rate-follows-declaration](bugs/needed-rate-follows-declaration.md): For a source without parts, the rate that `status` said it needs grew with the declared rate.
-- [newer-initialization-blocks-all-segments](bugs/newer-initialization-blocks-all-segments.md): A `$Number$` source whose initialization segment is newer than its segments is never carried. *Open.*
+- [newer-initialization-blocks-all-segments](bugs/newer-initialization-blocks-all-segments.md): A `$Number$` source whose initialization segment was newer than its segments was never carried.
 - [ninth-language-without-aac](bugs/ninth-language-without-aac.md): `add_aac_audio` omitted the ninth language.
 - [nonblocking-pipe-ends-player](bugs/nonblocking-pipe-ends-player.md): The player exited when its standard output was a full non-blocking pipe.
 - [older-constant-mpd-expires](bugs/older-constant-mpd-expires.md): After a constant `publishTime` steps back, gateways answer 404 for the MPD.
@@ -812,8 +831,10 @@ model testers and a code review made at that commit.
 - [single-fog-node-causes-false-gaps](bugs/single-fog-node-causes-false-gaps.md): A player with one fog node logged gaps during a drain, although it played every chunk.
 - [skip-at-admission-names-wrong-track](bugs/skip-at-admission-names-wrong-track.md): A skip at the moment of admission was logged for the wrong track.
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
+- [slow-takeover-omits-long-segment](bugs/slow-takeover-omits-long-segment.md): With CMAF segments of 10 s or more, viewers can lose one if only the active origin loses its source. *Open.*
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
 - [stalled-audio-is-not-reported](bugs/stalled-audio-is-not-reported.md): A stalled audio playlist was not reported, and a correct advertisement break was.
+- [successor-omits-late-cmaf-input](bugs/successor-omits-late-cmaf-input.md): If a leader failed while it stored late CMAF input, the rest was lost, although the uploads had status 200.
 - [switch-encoder-freezes-long-gop](bugs/switch-encoder-freezes-long-gop.md): `switch-encoder` stopped the video for 3.7 s if the backup's keyframes were 10 s apart.
 - [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch could omit 0.3 s of a further language.
 - [takeover-drops-segment-of-standbys](bugs/takeover-drops-segment-of-standbys.md): A takeover dropped a CMAF segment that both standbys had.
@@ -835,7 +856,7 @@ model testers and a code review made at that commit.
 - [advertisements-displace-their-break](bugs/advertisements-displace-their-break.md): A restarted packager lacked a break that had advertisements, or had outlasted its planned duration.
 - [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Packagers served different media under one name if all origins had lost chunks that only one packager received.
 - [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
-- [backlog-after-a-freeze-outlasts-7-s](bugs/backlog-after-a-freeze-outlasts-7-s.md): After a full edge's freeze, viewers skip for up to 8 s. **Open.**
+- [backlog-after-a-freeze-outlasts-7-s](bugs/backlog-after-a-freeze-outlasts-7-s.md): After an edge's freeze, single viewers skipped for over 7 s.
 - [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
 - [cancelled-break-stays-listed](bugs/cancelled-break-stays-listed.md): HLS kept announcing a cancelled or moved SCTE-35 break.
 - [cancelled-splice-stays-listed](bugs/cancelled-splice-stays-listed.md): A cancelled or moved SCTE-35 break stayed in the HLS playlist.
@@ -925,6 +946,8 @@ model testers and a code review made at that commit.
 - [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [independent-check-fails-a-page-after-expiry](bugs/independent-check-fails-a-page-after-expiry.md): The independent check took a page's late notice of its expiry for an eviction.
+- [keyframe-hold-excuses-any-step-down](bugs/keyframe-hold-excuses-any-step-down.md): The checker took a player's own keyframe hold for a shortage.
+- [match-day-invalid-on-sockets](bugs/match-day-invalid-on-sockets.md): Match day was invalid on sockets in real time.
 - [origin-test-takes-inherited-chunk-for-late](bugs/origin-test-takes-inherited-chunk-for-late.md): The origins' test cluster took an inherited chunk for one that was published late.
 - [package-test-lacks-login-key](bugs/package-test-lacks-login-key.md): The test of the packaged configuration did not install the login service's public key.
 - [rehearsal-test-stops-before-yield-is-counted](bugs/rehearsal-test-stops-before-yield-is-counted.md): The test of a rehearsal on a full cluster sent SIGINT before the yield was counted.
