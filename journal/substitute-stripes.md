@@ -35,6 +35,7 @@ The surviving nodes have the upload: a step down frees up to 88% of it. By calcu
 | Two spare stripes below a slack of 0.6 s | 37 to 31 |
 | Prefetching on every request | 28 to 29, so no gain in that run. Kept, because a busy edge answers a fetch only after 0.3 to 0.6 s |
 | Fetches at most every 150 ms instead of 30 ms | 29 to 23, and 32 to 37. We chose 100 ms, for the edge's CPU time |
+| [No release of nodes before a step down](bugs/starved-player-releases-nodes-before-step-down.md); 840 viewers, a cut of 20%, no CPU limit | 14 and 17 to 0.1 and 0.1 |
 | No substitutes for viewers that were admitted to the lowest rendition | `transient-fog-cpu-limit`, 8 seeds: 1,862 to 1,598 skipped chunks |
 
 ## Results
@@ -46,6 +47,8 @@ The surviving nodes have the upload: a step down frees up to 88% of it. By calcu
 | 35% | 21 to 25 | 18, 24, 0.6, 5.6, 25 | **14.7** | 0.8, 2.2, 43, not run, 0 | |
 | 35% | 1 to 5, on which the first version was tuned | 2.6, 1.2, 1.4, 30, 1.6 | 7.3 | 1, 1, 54, 0, 2 | 12 |
 | 35%, scattered | 31 to 35 | 19, 4.0, 6.0, 26, 1.6 | 11.3 | Not run | |
+
+These runs precede the fix of the release. With it and some later changes, the four worst of seeds 21 to 35 had 11, 30, 33 and 39%.
 
 0.4.0 fails badly at one time of five. Now no time is special, and the result depends on how much capacity a site loses. Two runs of the first row broke
 `no_second_edge_asked` once, and one scattered run `rendition_lowered` twice. Neither is traced.

@@ -48,6 +48,7 @@ class FogSources {
   void set_takes_extras(bool takes_extras) { takes_extras_ = takes_extras; }
   // Connection timeouts grow with the round-trip time to the home edge.
   void set_path_rtt(Duration rtt) { connect_interval_ = std::max<Duration>(180ms, rtt * 3 / 2); }
+  void set_has_lower_rendition(bool has_lower) { has_lower_rendition_ = has_lower; }
   void set_admission_time(TimePoint time) { admission_time_ = time; }
   void set_unreported(bool is_unreported) { is_unreported_ = is_unreported; }
   // Sets these fields of each AssignmentRequest.
@@ -74,6 +75,7 @@ class FogSources {
   [[nodiscard]] std::uint32_t take_omitted_count() { return std::exchange(omitted_count_, 0); }
 
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
+  [[nodiscard]] bool has_lower_rendition() const { return has_lower_rendition_; }
   [[nodiscard]] bool offers_substitutes() const { return has_substitute_sources(sources_); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
   // The node of the source that last ceased to be live and healthy.
@@ -145,6 +147,7 @@ class FogSources {
   // release a direct stripe.
   bool requires_delivery_ = false;
   bool takes_extras_ = true;
+  bool has_lower_rendition_ = false;
   std::optional<TimePoint> shortage_time_;  // Set while secondary stripes are enabled.
 };
 

@@ -265,6 +265,8 @@ void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
 // If starved players lack d stripes each, the stripes of d/20 of them complete all the others. See
 // journal/beyond-the-reserve.md.
 void SchedulerClient::draw_release(TimePoint now) {
+  // A step down frees most of the slots too, and needs the nodes for its substitute stripes.
+  if (fog_.has_lower_rendition()) return;
   const std::size_t held_count = fog_.get_supply().expected.count();
   // Without a scheduler, nobody else could take the slots.
   if (held_count == 0 || now - answer_time_ > max_answer_age) return;

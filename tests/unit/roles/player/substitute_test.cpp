@@ -95,6 +95,25 @@ TEST_P(LateLossTest, LossOfAThirdOfTheNodesCausesNoSkip) {
   for (const TestNode* player : players) expect_continuous_playback(*player);
 }
 
+TEST_P(LateLossTest, StarvedPlayerKeepsItsNodesUntilItStepsDown) {
+  // The nodes are full, so the scheduler has no replacement.
+  SmallCluster cluster({}, 20, 26, 1, true, {make_track(7, 4000), make_track(9, 500)});
+  cluster.set_keyframe_interval(4s);
+  const std::vector<TestNode*> players = add_players(cluster, 24);
+  cluster.run_for(4s + 2 * std::chrono::milliseconds{GetParam()});
+  // A release leaves all nodes at one instant. So does a switch, but only the failed ones.
+  std::map<std::pair<const TestNode*, TimePoint>, int> leave_counts;
+  for (TestNode* player : players) {
+    player->observe_message = [&, player](const ControlMessage& message) {
+      const auto* update = std::get_if<SubscriptionUpdate>(&message);
+      if (update != nullptr && update->is_leaving) ++leave_counts[{player, cluster.get_time()}];
+    };
+  }
+  cluster.kill_fog_nodes(9);
+  cluster.run_for(2s);
+  for (const auto& [event, leave_count] : leave_counts) EXPECT_LT(leave_count, 15);
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, LateLossTest, testing::Values(0, 400, 800, 1200, 1600));
 
 }  // namespace
