@@ -43,15 +43,17 @@ Figures are from the simulator with the servers' CPU time, one run each. Other c
 
 ## Results on new seeds
 
-These precede the last row above.
+The rows that say "final" include every step above. The others are of earlier commits.
 
 | Case | Result | Target |
 |---|---|---|
-| A, seeds 11, 21 and 22 | 0.2, 0 and **40%** lowered; lowest share 90, 91 and **59%**. The cut of seed 22 takes about 4 points more of the supply than that of 21, and had 15 `rendition_lowered` | 2%; 85% |
+| A, seeds 11 and 21 | 0.2 and 0% lowered; lowest share 90 and 91% | 2%; 85% |
+| A, seeds 22 to 24, final | **39.5**, 1.4 and 0.3% lowered; **59**, 87 and 91%; no skip. Seed 22 leaves a bound of 902 viewers, against 938 with seed 21, and has 3 `rendition_lowered`, which are not traced | The same |
 | B-cut, seeds 1 and 11 | 0.2 and 0.5% lowered; share 90% | The same |
 | `match-day-real-servers`, scale 0.25, seed 11 | 0.1% lowered; share 90% | The same |
 | C, 20%, seeds 21 to 25 | 5.4, 2.0, 0.8, 0, 2.4% skip: mean 2.1 | 7% |
 | C, 35%, seeds 21 to 25 | 16.6, 30.3, 0.8, 5.4, 15.8%: mean **13.8** | 12% |
+| A stall of 1 s at all fog nodes, seed 21, final | **75%** lowered. The 16% above had another seed, and preceded the rule on gaps after a keyframe | Few |
 
 ## What failed, and wrong guesses
 
@@ -73,3 +75,4 @@ These precede the last row above.
 - A refusal applies to every player that lacks a stripe, and lasts until the queues have drained. A loss of about 10% therefore lowers more than its excess.
 - A stall of 1 s on a full system still costs nearly every viewer that second, as in 0.4.0. The edges' input then queues for seconds.
 - Policed nodes [are no lost sources](bugs/policed-nodes-cause-no-step-down.md): 4 to 25% skip.
+- The revocation for a standing backlog, the polls in a surge, the rule on gaps, and the end of a refusal with its edge or track have no test of their own.
