@@ -16,6 +16,7 @@ constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;
 constexpr std::size_t max_unaudited_count = 16;
+constexpr std::size_t max_retained_skip_count = 48;
 
 constexpr std::int64_t completion_lag_decay_count = 32;  // In chunks.
 constexpr double near_deadline_ratio = 0.65;
@@ -39,6 +40,7 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
   ++counters_.stripe_count;
   const SequenceNumber sequence = stripe.header.sequence;
   if (sequence < get_next_sequence()) {
+    add_late_stripe(now, stripe, sender);
     const ReleasedChunk& released = released_chunks_.at(sequence.value % released_chunks_.size());
     return released.sequence == sequence ? std::optional{released.reference_time} : std::nullopt;
   }
@@ -64,6 +66,24 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
     release_chunks(now);
   }
   return reference_time;
+}
+
+void ChunkAssembler::retain_skipped_stripes(SequenceNumber sequence, const PendingChunk& chunk) {
+  if (chunk.header || chunk.needs_audit() || sequence <= stream_.get_match_sequence()) return;
+  skipped_stripes_[sequence] = chunk.stripes;
+  if (skipped_stripes_.size() > max_retained_skip_count)
+    skipped_stripes_.erase(skipped_stripes_.begin());
+}
+
+void ChunkAssembler::add_late_stripe(TimePoint now, const Stripe& stripe, StripeSender sender) {
+  const SequenceNumber sequence = stripe.header.sequence;
+  const auto entry = skipped_stripes_.find(sequence);
+  if (entry == skipped_stripes_.end()) return;
+  entry->second.add_stripe(stripe.header.stripe_index, stripe.data, sender);
+  if (entry->second.get_count() < data_stripe_count) return;
+  PendingChunk chunk{.stripes = std::move(entry->second)};
+  skipped_stripes_.erase(entry);
+  if (verify_stripes(sequence, chunk)) release_chunks(now);
 }
 
 void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
@@ -211,6 +231,8 @@ std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
 
 void ChunkAssembler::run_tick(TimePoint now) {
   release_chunks(now);
+  skipped_stripes_.erase(skipped_stripes_.begin(),
+                         skipped_stripes_.upper_bound(stream_.get_match_sequence()));
   if (const auto next = chunks_.find(get_next_sequence()); next != chunks_.end() && !is_paused_) {
     // The skip waits until the deadline is certain, which takes longer while statuses are delayed.
     const TimePoint deadline = stream_.get_deadlines().get_min_origin_time(get_next_sequence()) +
@@ -391,6 +413,7 @@ bool ChunkAssembler::release_next(TimePoint now) {
   } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
     if (!is_past_deadline(now, entry)) return false;
     if (recover_chunk(entry->first, chunk)) return true;
+    retain_skipped_stripes(entry->first, chunk);
     const bool was_refused = chunk.was_refused || chunk.evidence == SkipEvidence::refused;
     skip_next(chunk.was_corrupt() ? SkipReason::corrupt
               : was_refused       ? SkipReason::refused

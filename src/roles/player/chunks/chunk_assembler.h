@@ -145,6 +145,11 @@ class ChunkAssembler {
   void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
   // Returns true, and sets chunk.header, if the first 20 stripes rebuild the chunk.
   [[nodiscard]] bool verify_stripes(SequenceNumber sequence, PendingChunk& chunk);
+  // Keeps the stripes of a skipped chunk that is not known to be in the match. The log defers its
+  // skip until that is known, and late stripes may be the only proof.
+  void retain_skipped_stripes(SequenceNumber sequence, const PendingChunk& chunk);
+  // Verifies such a chunk if `stripe` completes it, so that the log can emit the deferred skip.
+  void add_late_stripe(TimePoint now, const Stripe& stripe, StripeSender sender);
   // Returns the fog nodes that sent them.
   [[nodiscard]] std::vector<std::uint64_t> remove_corrupt_stripes(const AuditReply& reply);
   // The last attempt before the skip of a corrupt chunk. Returns true if it has set chunk.header.
@@ -172,6 +177,7 @@ class ChunkAssembler {
   // Of the latest failed verifications. An audit's reply may come after its chunk has been
   // replaced.
   std::map<SequenceNumber, StripeBuffer> unaudited_stripes_;
+  std::map<SequenceNumber, StripeBuffer> skipped_stripes_;  // See retain_skipped_stripes.
   StripeSearch search_;
   std::vector<ChunkMap::node_type> unused_nodes_;  // Keep their buffers.
   std::array<ReleasedChunk, 32> released_chunks_{};

@@ -11,6 +11,15 @@ constexpr std::size_t max_subset_count = 64;    // Each can cost one signature c
 constexpr std::size_t max_attempt_count = 256;  // Many orders of the nodes give the same subset.
 constexpr std::size_t max_verdict_count = 256;
 
+StripeBuffer copy_other_stripes(const StripeBuffer& stripes, std::uint8_t excluded_index) {
+  StripeBuffer subset;
+  subset.copy_stripes(stripes, std::nullopt);
+  stripes.visit_fog_stripes([&](std::uint8_t index, ByteView data, std::uint64_t node_id) {
+    if (index != excluded_index) subset.add_stripe(index, data, node_id);
+  });
+  return subset;
+}
+
 }  // namespace
 
 void StripeSearch::search_subsets(const StripeBuffer& stripes,
@@ -18,6 +27,20 @@ void StripeSearch::search_subsets(const StripeBuffer& stripes,
   if (stripes.get_count() < data_stripe_count) return;
   if (const auto subset = stripes.select_consistent_stripes(); subset && verify_stripes(*subset))
     return;
+  if (search_by_node(stripes, verify_stripes) || stripes.get_count() != data_stripe_count + 1)
+    return;
+  // The syndromes of 21 stripes locate no error, and a node may have sent both intact and corrupt
+  // stripes. There are at most 21 subsets, so this search is exhaustive.
+  bool is_verified = false;
+  stripes.visit_fog_stripes([&](std::uint8_t index, ByteView /*data*/, std::uint64_t /*node_id*/) {
+    if (is_verified) return;
+    const StripeBuffer subset = copy_other_stripes(stripes, index);
+    is_verified = subset.get_count() == data_stripe_count && verify_stripes(subset);
+  });
+}
+
+bool StripeSearch::search_by_node(const StripeBuffer& stripes,
+                                  const std::function<bool(const StripeBuffer&)>& verify_stripes) {
   std::vector<std::uint64_t> node_ids = stripes.list_fog_nodes();
   const auto get_rank = [&](std::uint64_t node_id) { return get_verdict(node_id); };
   std::ranges::stable_sort(node_ids, {}, get_rank);
@@ -31,15 +54,15 @@ void StripeSearch::search_subsets(const StripeBuffer& stripes,
     subset.copy_stripes(stripes, std::nullopt);
     std::size_t node_count = 0;
     while (subset.get_count() < data_stripe_count) {
-      if (node_count == node_ids.size()) return;  // The stripes exceed the buffer's size limit.
+      if (node_count == node_ids.size()) return false;  // The buffer's size limit is exceeded.
       subset.copy_stripes(stripes, node_ids[node_count++]);
     }
     if (tried_subsets.insert(subset.get_indices()).second && verify_stripes(subset)) {
       for (const std::uint64_t node_id : std::span{node_ids}.first(node_count))
         set_verdict(node_id, Verdict::intact);
-      return;
+      return true;
     }
-    if (candidates.size() < 2) return;
+    if (candidates.size() < 2) return false;
     // The rotations put each node last once, which always excludes a single corrupt one.
     if (attempt + 1 < candidates.size()) {
       std::ranges::rotate(candidates, candidates.begin() + 1);
@@ -47,6 +70,7 @@ void StripeSearch::search_subsets(const StripeBuffer& stripes,
       std::ranges::shuffle(candidates, generator);
     }
   }
+  return false;
 }
 
 void StripeSearch::set_verdict(std::uint64_t node_id, Verdict verdict) {

@@ -11,14 +11,18 @@ namespace fogrelay::player {
 class StripeSearch {
  public:
   void add_corrupt_node(std::uint64_t node_id) { set_verdict(node_id, Verdict::corrupt); }
-  // Calls `verify_stripes` with subsets of `stripes` until it returns true. Each but the first has
-  // the stripes of the edges and of some fog nodes. The number of calls is bounded.
+  // Calls `verify_stripes` with subsets of `stripes` until it returns true. The number of calls is
+  // bounded.
   void search_subsets(const StripeBuffer& stripes,
                       const std::function<bool(const StripeBuffer&)>& verify_stripes);
 
  private:
   enum class Verdict : std::uint8_t { intact, unknown, corrupt };
 
+  // Tries subsets with the stripes of the edges and of some fog nodes. Returns true if
+  // `verify_stripes` has accepted one.
+  [[nodiscard]] bool search_by_node(const StripeBuffer& stripes,
+                                    const std::function<bool(const StripeBuffer&)>& verify_stripes);
   void set_verdict(std::uint64_t node_id, Verdict verdict);
   [[nodiscard]] Verdict get_verdict(std::uint64_t node_id) const;
 

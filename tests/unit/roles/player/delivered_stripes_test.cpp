@@ -183,6 +183,37 @@ TEST_F(DeliveredStripesTest, CorruptStripeDoesNotDisplaceAnotherWithItsIndex) {
   EXPECT_THAT(played, ElementsAre(start));
 }
 
+TEST_F(DeliveredStripesTest, OneCorruptStripeOf21IsExcludedAfterAnAuditOfAnotherNode) {
+  deliver_stripes(start, 0, 1, /*is_corrupt=*/true);
+  deliver_stripes(start, 1, 21);
+  answer_audit(start, 0, 1);
+  // Node 0 has the verdict `corrupt`, but its next stripe is intact.
+  deliver_stripes(start.get_next(), 0, 1);
+  deliver_stripes(start.get_next(), 1, 2, /*is_corrupt=*/true);
+  deliver_stripes(start.get_next(), 2, 21);
+  pass_deadline();
+  EXPECT_THAT(played, ElementsAre(start, start.get_next()));
+}
+
+TEST_F(DeliveredStripesTest, LateTwentiethStripeLogsTheSkipOfAChunkThatNoEdgeHasNamed) {
+  deliver_stripes(start, 0, 20);
+  deliver_stripes(start.get_next(), 0, 19);
+  pass_deadline();
+  EXPECT_THAT(skipped, ElementsAre());
+  deliver_stripes(start.get_next(), 19, 21);
+  EXPECT_THAT(skipped, ElementsAre(start.get_next()));
+  EXPECT_THAT(played, ElementsAre(start));
+}
+
+TEST_F(DeliveredStripesTest, LateCorruptStripeLogsNoSkipOfAChunkThatNoEdgeHasNamed) {
+  deliver_stripes(start, 0, 20);
+  deliver_stripes(start.get_next(), 0, 19);
+  pass_deadline();
+  deliver_stripes(start.get_next(), 19, 20, /*is_corrupt=*/true);
+  pass_deadline();
+  EXPECT_THAT(skipped, ElementsAre());
+}
+
 TEST_F(DeliveredStripesTest, NineteenIntactStripesGiveASkip) {
   deliver_stripes(start, 0, 13, /*is_corrupt=*/true);
   deliver_stripes(start, 13, 32);
