@@ -399,6 +399,15 @@ void LinkEstimator::run_probe(TimePoint now, const LinkInput& input) {
              // Jitter lowers the peak, so it suffices that it clearly exceeds the estimate.
              meter_.get_peak_rate() >= std::min(get_next_rate(input, padded_rate_),
                                                 scale_rate(padded_rate_, max_even_peak_ratio))) {
+    // The stream alone builds no queue on a line this fast, so the path has become longer, which
+    // fails each padding. If the delay was a queue after all, the next sample lowers min_rtt_
+    // again.
+    if (probe_interval_ > min_probe_interval && !is_policed_ && queue_delay_ > min_queue_delay &&
+        meter_.get_peak_rate() >
+            scale_rate(get_next_rate(input, padded_rate_), min_burst_peak_ratio)) {
+      min_rtt_ += std::exchange(queue_delay_, 0us);
+      queued_sample_count_ = 0;
+    }
     set_state(now, State::padding);
   } else if (counts.requested_count == 0) {
     const double size = padded_rate_.get_bytes_per_second() * to_seconds(probe_train_duration);

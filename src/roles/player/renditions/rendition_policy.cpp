@@ -23,7 +23,10 @@ RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline)
   add_limit(state.ceiling, SwitchReason::ceiling);
   add_limit(state.downlink_limit, SwitchReason::slow_downlink);
   // Only the lowest rendition frees enough capacity at once for all players of a large cut.
-  if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
+  // A raise that fails at once shows only that the supply does not carry the higher rendition.
+  const bool has_raise_failed = state.is_raise_recent && state.current_rate > state.admitted_rate;
+  if (state.is_starved)
+    add_limit(has_raise_failed ? state.admitted_rate : lowest_rate, SwitchReason::shortage);
   if (state.is_short)
     add_limit(state.is_raise_recent ? state.admitted_rate : lowest_rate, SwitchReason::shortage);
   // Lateness never limits a player below its entitlement, so its edge keeps the shortfall.
@@ -70,10 +73,12 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
     if (reason == SwitchReason::slow_downlink ||
         (reason == SwitchReason::shortage && (!state.is_short || state.has_substitutes)))
       return take;
+    // A narrow line has no spare capacity for the backlog with which the higher rendition starts.
+    const double max_delay_ratio = state.downlink_limit == Bitrate{} ? 1 : max_raise_delay_ratio;
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate
             ? limit.excludes_rate(offer.target_rate) || !state.is_stable ||
-                  state.playback_delay > playout_deadline ||
+                  state.playback_delay > scale_duration(playout_deadline, max_delay_ratio) ||
                   (has_timed_out && reason == SwitchReason::raised)
             : reason == SwitchReason::revoked && offer.target_rate < state.admitted_rate) {
       return decline;

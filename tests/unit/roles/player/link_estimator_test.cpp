@@ -25,6 +25,7 @@ struct Line {
   Duration max_playback_delay = Duration::max();  // At this delay, repairs complete all chunks.
   Duration max_queue_delay = 100ms;
   bool is_joining = false;
+  Duration extra_rtt{};  // Of the path to the edge, without a queue.
 };
 
 // A viewer of the highest rendition, whose playback falls behind by what its line fails to deliver.
@@ -90,19 +91,21 @@ class LineModel {
                                    .chunk_interval = chunk_interval,
                                    .train_sequence = sequence_,
                                    .playback_delay = playback_delay_,
-                                   .edge_rtt = rtt,
+                                   .edge_rtt = rtt + line_.extra_rtt,
                                    .is_edge_ready = true,
                                    .supplied_count = data_stripe_count,
                                    .has_released = !line_.is_joining});
     for (const StripeRequest& request : requests.trains.requests) {
       if (line_.refuses_trains) estimator_.handle_refusal({.sequences = {request.sequence}});
       for_each_stripe(line_.refuses_trains ? 1 : request.mask, [&](std::uint8_t index) {
-        send_packet(rtt, {.sequence = request.sequence, .stripe_index = index, .is_repair = true});
+        send_packet(rtt + line_.extra_rtt,
+                    {.sequence = request.sequence, .stripe_index = index, .is_repair = true});
       });
     }
     if (now_ - poll_time_ < requests.poll_interval.value_or(2s)) return;
     poll_time_ = now_;
-    estimator_.add_rtt_sample(now_, 0, rtt + std::max(0us, queue_end_time_ - now_), rtt,
+    estimator_.add_rtt_sample(now_, 0,
+                              rtt + line_.extra_rtt + std::max(0us, queue_end_time_ - now_), rtt,
                               line_.is_edge_delayed);
   }
 
@@ -209,6 +212,19 @@ TEST(LinkEstimatorTest, ProbesRaiseTheLimitToWhatTheLineSustains) {
     model.run_for(200ms, {.mbps = 1}, false);
     model.run_for(7s, test.line, false);
     EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
+  }
+}
+
+TEST(LinkEstimatorTest, ProbesRaiseTheLimitAfterThePathHasBecomeLonger) {
+  for (const Duration extra_rtt : {200ms, 400ms}) {
+    LineModel model;
+    model.run_for(200ms, {.mbps = 1.7}, false);
+    ASSERT_EQ(model.get_limit_kbps(), 1200);
+    for (int second = 0; second < 12; ++second) {
+      model.start_catch_up(100ms, data_stripe_count);  // A burst shows the line's peak rate.
+      model.run_for(1s, {.extra_rtt = extra_rtt}, false);
+    }
+    EXPECT_EQ(model.get_limit_kbps(), 0) << extra_rtt / 1ms;
   }
 }
 

@@ -149,6 +149,28 @@ TEST(StepDownTest, RecentRaiseFallsBackToTheEntitlement) {
   EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{state.admitted_rate, SwitchReason::shortage}));
 }
 
+TEST(StepDownTest, StarvationAfterARecentRaiseFallsBackToTheEntitlement) {
+  RenditionState state{.current_rate = {4'000'000}, .admitted_rate = {1'200'000}};
+  state.is_starved = true;
+  state.is_raise_recent = true;
+  EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{state.admitted_rate, SwitchReason::shortage}));
+  state.current_rate = state.admitted_rate;
+  EXPECT_EQ(get_rate_limit(state, 2s), (RateLimit{lowest_rate, SwitchReason::shortage}));
+}
+
+TEST(StepDownTest, LatePlayerOnANarrowLineDeclinesItsRestoration) {
+  RenditionState state{.current_rate = {125'000}, .admitted_rate = {300'000}};
+  state.is_stable = true;
+  state.playback_delay = 1600ms;
+  OfferState offer{.target_rate = state.admitted_rate};
+  offer.is_usable = offer.is_reached = true;
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::take);
+  state.downlink_limit = state.admitted_rate;
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::decline);
+  state.playback_delay = 1200ms;
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::take);
+}
+
 TEST(SourceLossesTest, CountsOnlyRecentLossesOfNeededStripes) {
   SourceLosses losses;
   const TimePoint start{10s};
