@@ -365,6 +365,7 @@ model testers and a code review made at that commit.
 - [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [ended-without-a-record](bugs/ended-without-a-record.md): A player reported `ended` without the record, left chunks in a `gap`, and logged others before their deadline.
 - [exit-after-late-chunk-reports-no-gap](bugs/exit-after-late-chunk-reports-no-gap.md): A player that exited just after it had played a late chunk reported no gap.
+- [failed-raise-falls-below-entitlement](bugs/failed-raise-falls-below-entitlement.md): A player that starves right after a raise falls below its entitlement.
 - [failover-keeps-key-in-break](bugs/failover-keeps-key-in-break.md): After a failover just after `end-match`, the key of the match sealed the break.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
@@ -375,19 +376,23 @@ model testers and a code review made at that commit.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
 - [fog-stripes-hide-edge-mtu-black-holes](bugs/fog-stripes-hide-edge-mtu-black-holes.md): A player with some fog stripes skipped every chunk if two of its edges lost their large UDP packets.
 - [frozen-rejoin-hides-earlier-restart](bugs/frozen-rejoin-hides-earlier-restart.md): During a freeze, a restarted edge overlooked a restarted player behind a returning one.
+- [full-cluster-admits-fewer-viewers](bugs/full-cluster-admits-fewer-viewers.md): A full cluster admits about 0.6% fewer viewers since the repairs are deferred less. *Open.*
 - [full-queue-counts-as-longer-path](bugs/full-queue-counts-as-longer-path.md): A fog node stops yielding once a TCP upload has filled a deep queue.
 - [isolated-edges-let-players-see-the-break](bugs/isolated-edges-let-players-see-the-break.md): If `end-match` arrives while all edges are cut off, players play about 2 s of the break.
 - [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
 - [last-chunks-of-match-unlogged](bugs/last-chunks-of-match-unlogged.md): A player that returned soon after `end-match`, or to a restarted edge, omitted skips.
 - [late-direct-stripes-stop-feeds](bugs/late-direct-stripes-stop-feeds.md): An edge whose direct stripes are late stops its feeds, and nearly all viewers skip.
 - [late-leader-leaves-last-chunks-unlogged](bugs/late-leader-leaves-last-chunks-unlogged.md): A leader that was cut off for over 75 s, or for five breaks, left the last chunks of the match unlogged.
+- [late-player-restored-on-narrow-line](bugs/late-player-restored-on-narrow-line.md): A late player on a narrow line takes a restoration that it cannot catch up with.
 - [late-request-cannot-be-backdated](bugs/late-request-cannot-be-backdated.md): If the leader gets `end-match` late, players play or log chunks from after the command.
 - [late-start-undoes-first-break](bugs/late-start-undoes-first-break.md): A late `start-match` undid the first break of a cluster.
+- [late-stripe-leaves-skip-unlogged](bugs/late-stripe-leaves-skip-unlogged.md): A player never logged the skip of a chunk whose 20th stripe arrived after its deadline, if no edge had named it.
 - [leading-fog-node-loses-stripes](bugs/leading-fog-node-loses-stripes.md): A player discarded the stripes of a fog node that led the others by more than 12 chunks.
 - [left-subscription-loses-delivered-stripes](bugs/left-subscription-loses-delivered-stripes.md): A player discarded the last stripes of a subscription that it had left, and skipped chunks that they completed.
 - [lending-leaves-slots-idle](bugs/lending-leaves-slots-idle.md): Lending leaves up to 5% of a full cluster's fog slots idle on some seeds. *Open.*
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
+- [longer-path-fails-padding](bugs/longer-path-fails-padding.md): A path that has become longer keeps a player on a lower rendition.
 - [lost-admission-repeats-in-an-origin-partition](bugs/lost-admission-repeats-in-an-origin-partition.md): An admission coincides with the start of an origin partition. *Open.*
 - [lowered-serial-hides-match-end](bugs/lowered-serial-hides-match-end.md): After all servers had lost their state during a match, running players missed its end and logged the break as skips.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
@@ -396,6 +401,7 @@ model testers and a code review made at that commit.
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node did not yield on a nearly full uplink.
 - [new-sources-delay-repeated-request](bugs/new-sources-delay-repeated-request.md): A joining player waits for its new fog nodes in turn, and skips a chunk that its idle edge has.
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
+- [node-verdicts-hide-intact-subset](bugs/node-verdicts-hide-intact-subset.md): A player skipped a chunk with 20 intact stripes and one corrupt stripe, after audits of other chunks.
 - [one-lowered-player-stops-all-raises](bugs/one-lowered-player-stops-all-raises.md): One lowered or starved player anywhere stopped the raises of every edge.
 - [one-slow-search-revokes-raises](bugs/one-slow-search-revokes-raises.md): One slow search for fog nodes made a whole NAT class expensive, and revoked raises.
 - [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skipped up to 0.4 s early if an origin failed over while an edge's outgoing packets were delayed by 0.8 s.
@@ -453,6 +459,7 @@ model testers and a code review made at that commit.
 - [small-edges-admit-nobody](bugs/small-edges-admit-nobody.md): Edges that carry a stream only together admit nobody. *Open.*
 - [small-stripes-keep-unusable-fog-nodes](bugs/small-stripes-keep-unusable-fog-nodes.md): A player behind a small path MTU keeps skipping on TCP, because it still relies on its fog nodes.
 - [stale-standby-confirms-match-command](bugs/stale-standby-confirms-match-command.md): A standby origin that had missed a boundary made `end-match` exit with 0 without a record.
+- [starved-player-releases-nodes-before-step-down](bugs/starved-player-releases-nodes-before-step-down.md): A starved player leaves its surviving fog nodes just before it steps down, and skips.
 - [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
 - [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
 - [switch-after-outage-omits-skips](bugs/switch-after-outage-omits-skips.md): A player that switches renditions just after an outage of all edges may log only a gap.
