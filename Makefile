@@ -31,6 +31,7 @@ SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_A
 
 .PHONY: bench build test demo demo-cmaf package lint sanitize fuzz routers test-routers clean
 .PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound test-schedules
+.PHONY: test-quiet-host
 .PHONY: devices test-devices configure packages etcd test-packages ci-packages device-packages
 
 build: etcd configure
@@ -40,12 +41,16 @@ build: etcd configure
 test: build-tests
 	$(MAKE) --no-print-directory --keep-going --output-sync -j 3 \
 	  test-real-time test-unit test-cpu-bound
+	$(MAKE) --no-print-directory test-quiet-host
 
 build-tests: test-packages configure
 	ninja -C build -j $(JOBS) all fogrelay-load fogrelay-library-player
 
 test-real-time:
-	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not routers and not devices'
+	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not quiet_host and not routers and not devices'
+
+test-quiet-host:
+	$(HIGH_PRIORITY) $(PYTEST) -m quiet_host
 
 test-unit:
 	$(MEDIUM_PRIORITY) $(CTEST) build

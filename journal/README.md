@@ -415,6 +415,7 @@ model testers and a code review made at that commit.
 - [predecessor-stream-congests-line](bugs/predecessor-stream-congests-line.md): A player on a narrow line skips while servers still send to its killed predecessor. *Open.*
 - [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
 - [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
+- [regional-cut-at-full-size-breaks-promises](bugs/regional-cut-at-full-size-breaks-promises.md): On full sites, a regional cut of 20% makes a fifth of the viewers skip, and breaks three promises. *Open.*
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
 - [rejoin-takes-bandwidth-of-restart](bugs/rejoin-takes-bandwidth-of-restart.md): A device that had lost its admission rejoined with the bandwidth of another account's restart.
 - [released-player-ignores-new-track-id](bugs/released-player-ignores-new-track-id.md): Released players need a restart if their only rendition gets a new track id. *Open.*
@@ -944,6 +945,7 @@ model testers and a code review made at that commit.
 
 ### Tests
 
+- [barely-overloaded-link-test-fails-under-load](bugs/barely-overloaded-link-test-fails-under-load.md): The test of a barely overloaded uplink failed twice on an overloaded machine.
 - [check-counts-renewals-of-expired-subscription](bugs/check-counts-renewals-of-expired-subscription.md): The independent check counted updates of an expired revocable subscription as renewals.
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
 - [checker-ignores-replacement-of-silent-source](bugs/checker-ignores-replacement-of-silent-source.md): The checker counted a shed stripe as lacking for as long as its player probed the fog node.

@@ -82,13 +82,74 @@ its real path. A browser's handshake alone takes 100 ms and four round trips.
 
 All hosts end together, because they share one clock.
 
-### What stands in the way
+### What stood in the way
 
 - **The delay is 3.9 times the limit at the median, and 4.4 times at p99.** A chunk is decodable at 2.2 times the limit. The rest is mostly the keyframe hold, which buys the result of the cut. `low_delay` trades it back.
 - **The kickoff is limited by the schedulers, by our reading of the timeline.** Half of the joins get their fog nodes only after 2 s, and take their stream from the edges meanwhile. That filled the edges' uplinks
   at 24 s, just before a bitrate peak, and made joins wait. The skips before the cut are from those seconds too. The next trial is a second scheduler for each site, or cheaper browser handshakes there.
 - **The played share needs more than this timeline.** Raises began 9 s after the last join and were adding 30,000 to 80,000 viewers a second at the cut.
 - **The run is 4.1 times its limit.** It waits for TCP acknowledgements between virtual machines, and K has to suit the busiest second.
+
+## The repeat
+
+The same timeline ran once more with seed 9464, at `05c67c0c`, on 60 machines of 8 cores, for 373 core-hours with the trials. The options were those above, with `--start-dilation 12`. It was valid, with a lateness of 5.5 ms at p99.
+The scenario differs: the six largest sites divide the same cores among [two or three edges and schedulers](kickoff-admission.md), and the dead site is a smaller one. The small experiments had not met all their targets.
+The build lacks the later fixes, among them those for a standing backlog, for the scope of a refusal, and for starved players that released their fog nodes.
+
+| Figure | First run | Repeat | Target |
+|---|---|---|---|
+| Wait for admission, p99 | 4.6 s | **1.2 s** | 1.5 s |
+| Played share before the cut | About 77% | **About 90%**, from 7 s after the last join | 87% |
+| Without a skip before the cut | 99.75% | **99.99%** | 99.8% |
+| Delay before the cut: median; p99 | 0.46; 1.25 s over the whole run | 0.27 to 0.40; 0.64 to 0.74 s, in each of the last 9 s. In the bitrate peak, 0.75; 1.25 s | 0.3; 0.7 s |
+| Without a skip at the end | 99.68% | **80.4%**, with a gap of 3.5 s at p99 | 98% |
+| Carried at the minimum, and their share | 99.18%; 82% | **82.2%; 77%** | 99.8%; 90% |
+| Lowered by the cut | A quarter, for 9 s | 46%; all but 1% are back 19 s after its start | |
+| Violations | 3 | **2,871**, and 272 viewers evicted | None |
+
+The share before the cut is an estimate: the mean bitrate of the carried viewers, applied to all admitted ones, against a bound of 1.19 million.
+
+**The answer to the question is yes: the wait and the share hold on 30 full sites. The cut of 20% does not.** It takes adjacent sites, so sites 4 to 8 lost nearly all their nodes, and 83 to 96% of their viewers skipped. Site 9 had 7%, and
+each of the other 24 had 2 to 3%. The long hold had protected exactly this fault time. Small experiments hid the cost, because on two or three sites a cut of 20% leaves every site some nodes: three simulated sites of 800
+viewers had 1% skip with the same build and seed. We should have simulated ten sites with a cut of 20% before the run.
+
+### Its violations
+
+The report keeps five examples of each rule. We read those, and traced none to a line of code.
+
+| Rule | Count | What the examples show |
+|---|---|---|
+| `window_p99_over_3_s` | 7 | The skips above: 3.5 million chunks, nearly all from 44 to 49 s |
+| `direct_stripe_stopped` | 1,203 | An intact edge of a site that has lost its nodes stops a granted stripe, 1.8 s into the cut |
+| `join_unanswered` | 879 | Joins from the cut's first second wait 7 s for an answer, also at intact sites. The edges dropped up to 93,000 datagrams a second |
+| `no_second_edge_asked` | 758 | The request to the second edge waits for a handshake, with 0.2 to 0.7 s left. Small runs show single cases |
+| `rendition_lowered` | 19 | One is a line of 2.1 Mbps that measured 1.0 while it switched. Four are at 45.2 s, three of them at intact sites; a refusal that outlived its edge did that in small runs, and is fixed since |
+| `fog_stripe_stopped` | 5 | Intact nodes, from 47 to 51 s |
+
+A trial in which 128,000 viewers joined within 4 s had 2,946 `fog_stripe_revoked`. It was invalid, at 17 ms of lateness, and 1,800 simulated viewers did not repeat it. That is a lead.
+
+### Where its time goes
+
+| Phase, ms | Half | 90% | 99% | Last | Limit: half; 99% | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| A chunk leaves the origin | 81 | 201 | 252 | 254 | | Waiting for its bytes | The chunk's time limit |
+| It reaches the edges | 86 | 217 | 265 | 331 | | Edges' cores were 51% busy and their uplinks 54%, on average | The same |
+| It reaches the fog nodes | 96 | 210 | 293 | 2,018 | | Propagation | Not divided by cause |
+| A player can decode it | 303 | 662 | 1,491 | 2,793 | 105; 287 | Waiting for the first stripe 28%, the last 18%, a repair 28% | The cut |
+| The player releases it | 365 | 854 | 1,537 | 2,793 | 105; 287 | The hold is the cause for 10%, against 38% before | Of the slowest 1%: repairs 55%, the last stripe 29% |
+| A join is answered | 391 | 752 | 933 | 7,935 | | Handshakes | Edges dropped input in the cut |
+| It is admitted | 392 | 757 | 1,186 | 19,199 | | The same | Joins stop for 19 s after the cut, behind lowered viewers |
+| It plays | 553 | 1,197 | 1,973 | 19,199 | | The catch-up | The same |
+| Fog nodes send half of its bytes | 1,130 | 2,016 | 3,685 | 28,543 | | Schedulers' cores were 47% busy on average | Not divided by cause; schedulers reached 99% after the cut |
+| The whole run, real s | | | | 2,263 | 582: all CPU time / 480 cores | The swarm's threads computed for 26%, sent and received for 1%, and waited for 73% | Gateways held the clock for 901 s, 273 s of it on one host |
+| A host's CPU time, real s | 4,616 | 5,878 | | 6,838 | 4,654: the mean | | Slower processors |
+
+### What stands in the way now
+
+- **A site that loses all its nodes.** Its players need the rest of the keyframe interval from somewhere, and only the edges have it. Either nodes of other sites send it without a scheduler's help, or each player keeps some stripes
+  at a distant site, or the hold is long again. `million.toml` with a cut of 5% takes one or two whole sites too, so the brief's own case is **not shown** at this size.
+- **The edges' input in that moment.** The violations follow from dropped requests and handshakes. Joins and second channels need a share of the input that repairs cannot take.
+- **The delay is 3.5 times the limit at the median.** A repair completes 28% of the chunks, and a bitrate peak queues 0.5 s on full fog nodes.
 
 ## Beyond
 

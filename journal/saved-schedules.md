@@ -155,3 +155,9 @@ Each file of `known-bugs/` now has a limit on its violations and skips, at about
 | Pass without a fix that aims at them, so they are no evidence | 14000690, 14000941, 15001817, 8000487's seed 6, `transient-12000304`. New schedules still break `below_entitlement` and the rules on requests |
 | Passed, and now fail a rule that other saved schedules break too. Not traced | 100000247, 100040615, 15007803 |
 | Break another rule than before | 100121111, 12000078's seed 5, 13000221. 100120393 has no leader, so it also breaks the new `match_request_not_committed` |
+
+## After the work on match day
+
+Ten schedules of `known-bugs/` pass and moved to `random/`. Only `transient-9609694`, its second seed and `transient-fog-cpu-limit-seed-1` have a fix that aims at them; the others' rows stay in the known issues.
+Of the schedules that newly failed, five led to fixes. Five others are not traced, and moved to `known-bugs/`: 14000690 and 12000718 (`direct_stripe_stopped`), `12000078-seed-5` (`direct_stripe_revoked`), and 100043313 and
+100121111 (`join_unanswered`). 13000221 now also breaks `no_second_edge_asked`. Of 150 new schedules (`--first-seed 97000000 --features ladder,browsers`), 7 fail at `879f0853`, and 9 with 0.4.0 and its looser checker.

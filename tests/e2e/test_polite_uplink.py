@@ -118,6 +118,7 @@ def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_h
     assert subscriber_count > 0
 
 
+@pytest.mark.quiet_host
 def test_household_flow_waits_under_25_ms_on_a_barely_overloaded_link(internet, loaded_home):
     home, node = loaded_home
 
