@@ -226,6 +226,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [time-dilation](time-dilation.md): A clock that waits for the slowest host, shared chunks, and the plan for 1.2 million viewers.
 - [where-the-time-goes](where-the-time-goes.md): The report's phases, causes, sites and hosts.
 - [match-day-experiments](match-day-experiments.md): Measuring and testing match day on small sites.
+- [match-day-results](match-day-results.md): Match day against 0.4.0 on new seeds, with the targets that are missed.
 - [kickoff-admission](kickoff-admission.md): Joins in a bitrate peak at the end of a kickoff.
 - [site-query](site-query.md): A browser learns its site from an ICE check, without a second connection.
 - [short-repair-delay](short-repair-delay.md): A shorter deferral of repairs, and where the remaining delay is.
