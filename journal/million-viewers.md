@@ -148,6 +148,7 @@ A trial in which 128,000 viewers joined within 4 s had 2,946 `fog_stripe_revoked
 
 - **A site that loses all its nodes.** Its players need the rest of the keyframe interval from somewhere, and only the edges have it. Either nodes of other sites send it without a scheduler's help, or each player keeps some stripes
   at a distant site, or the hold is long again. `million.toml` with a cut of 5% takes one or two whole sites too, so the brief's own case is **not shown** at this size.
+  On 20 simulated sites of 120 viewers, where that cut takes one site, 0.3% skipped at `879f0853` and 0.5% with 0.4.0, without a violation (one run each, seed 9465).
 - **The edges' input in that moment.** The violations follow from dropped requests and handshakes. Joins and second channels need a share of the input that repairs cannot take.
 - **The delay is 3.5 times the limit at the median.** A repair completes 28% of the chunks, and a bitrate peak queues 0.5 s on full fog nodes.
 
