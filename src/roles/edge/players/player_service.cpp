@@ -131,7 +131,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
     const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
     if (access == MatchAccess::granted) {
       switcher_.offer_live_track(now, peer, update, stream_id);
-      // A player that rejoins needs the catalog for its switch, and a waiting one would get none.
+      // A player that rejoins needs the catalog for its switch, which the refusal below has.
       const EdgeTrack* known = sessions_.find_track(now, peer, update.track_id, {});
       if (known != nullptr && !update.is_rejoining) return known;
     } else {
@@ -343,10 +343,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   status.echoed_send_time = update.send_time;
   // Its time on the CDN must not become skips.
   status.is_outside_rollout |= is_outsider && (update.is_rejoining || update.has_log_position);
-  if (session.has_lease()) {
+  // A waiting player needs the catalog for its menus, and for the format of the CDN's stream.
+  if (session.has_lease() || update.is_home)
     status.catalog = send_catalog_pages(peer, update.catalog_version);
-    add_keys(context_, peer, *session.track, update, status);
-  }
+  if (session.has_lease()) add_keys(context_, peer, *session.track, update, status);
   if (session.is_queued()) status.queue_ticket = queue_.make_ticket(session, update);
   if (session.is_queued() && !status.is_unavailable)
     status.referral_site_id = queue_.take_referral(session);

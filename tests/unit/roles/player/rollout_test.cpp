@@ -60,6 +60,14 @@ TEST_F(RolloutTest, LargerShareIncludesTheSmallerOneAndTheOthersGetTheCdn) {
   EXPECT_EQ(list_active_players(), quarter);
 }
 
+TEST_F(RolloutTest, PlayerOutsideTheRolloutKnowsTheCatalog) {
+  set_rollout(0);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(5s);
+  ASSERT_FALSE(player.notices.contains(PlayerNotice::admitted));
+  EXPECT_THAT(dynamic_cast<Player&>(*player.node).get_catalog().streams, testing::SizeIs(1));
+}
+
 TEST_F(RolloutTest, PlayersLeaveGraduallyAndReturnWithoutASkip) {
   add_players();
   ASSERT_EQ(list_active_players().size(), players.size());
