@@ -7,6 +7,7 @@
 
 #include "drivers/http/web_assets.h"
 #include "drivers/posix/clock.h"
+#include "media/cmaf_gateway/cors.h"
 #include "media/cmaf_gateway/manifest_responder.h"
 #include "media/playback/page_access.h"
 
@@ -200,7 +201,8 @@ http::HttpResponse PlaybackServer::get_status_response() const {
                            {"aborted_count", counters.aborted_count}};
   }
   document.update(page_service_.describe_media());
-  return {.content_type = "application/json", .body = document.dump()};
+  return cmaf_gateway::add_cors_headers(
+      {.content_type = "application/json", .body = document.dump()});
 }
 
 }  // namespace fogrelay::playback
