@@ -110,6 +110,8 @@ std::optional<NatBehavior> BrowserNetwork::detect_nat(const Address& edge,
 }
 
 void BrowserNetwork::set_time(TimePoint now) {
+  // After a pause, this precedes the messages that have waited for the page.
+  if (now - receive_time_ >= min_outage_duration) outage_time_ = now;
   if (now - std::exchange(now_, now) < max_suspension) return;
   for (const auto& [peer, connection] : connections_) {
     if (connection->state <= State::open) connection->state = State::failed;
@@ -224,7 +226,6 @@ void BrowserNetwork::cancel_replacement(PeerConnection& connection) {
 }
 
 void BrowserNetwork::remove_expired() {
-  if (now_ - receive_time_ >= min_outage_duration) outage_time_ = now_;
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     const bool is_removable = close_if_expired(*entry->second);
     if (is_removable) connection_cache_ = {};

@@ -24,7 +24,12 @@ std::uint32_t find_current_serial(const StreamIndex& index, const Catalog& catal
 
 }  // namespace
 
-void MatchEnd::handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
+void MatchEnd::handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
+  has_returned_break_ = false;
+  if (status.stream_error != StreamError::ended) {
+    if (!status.is_unavailable) edge.match_end_time = infinite_past;
+    return;
+  }
   const std::optional<MatchId>& match = timeline_.get_log().get_match();
   // An edge that lacks the record of `start-match` names an earlier serial.
   if (match && status.match && status.match->stream_id == match->stream_id &&
@@ -44,7 +49,8 @@ bool MatchEnd::run_tick(TimePoint now) {
   const bool has_end = match && has_signed_end(*match);
   // A session without an admission has no match of its own, and only reports a break that lasts.
   if (!was_admitted()) {
-    if (!is_break_reported(now) || (match && !has_end)) return false;
+    if (has_returned_break_ || !is_break_reported(now) || (match && !has_end)) return false;
+    has_returned_break_ = true;
     timeline_.get_log().end_match();
     return true;
   }

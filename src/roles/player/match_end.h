@@ -11,9 +11,9 @@ class MatchEnd {
   MatchEnd(const Settings& settings, Timeline& timeline, EdgeClient& client)
       : settings_(settings), timeline_(timeline), client_(client) {}
 
-  // `status` has StreamError::ended.
-  void handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
-  // Returns true once the match has ended, and each of its known chunks is played or logged.
+  void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
+  // Returns true once the match has ended, and each of its known chunks is played or logged. A
+  // session without an admission may continue in the break, and gets that result once per status.
   [[nodiscard]] bool run_tick(TimePoint now);
 
  private:
@@ -32,6 +32,7 @@ class MatchEnd {
   Timeline& timeline_;
   EdgeClient& client_;
   std::optional<TimePoint> end_time_;  // When has_signed_end first held.
+  bool has_returned_break_ = false;    // Since the latest status.
 };
 
 }  // namespace fogrelay::player

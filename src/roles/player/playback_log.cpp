@@ -13,6 +13,9 @@ constexpr Duration max_overlap = 10s;
 // Over an hour. It bounds the effect of a forged reply from a node on the path.
 constexpr std::uint32_t max_cutoff_chunk_count = 100'000;
 
+// Late replies arrive in bursts, and the margin grows by this much for each burst at most.
+constexpr Duration max_rtt_margin_step = 250ms;
+
 // `time` minus `reference` in the 31 bits of a switch point.
 Duration subtract_media_times(MediaTime time, MediaTime reference) {
   return (MediaTime{time.tick_count * 2} - MediaTime{reference.tick_count * 2}) / 2;
@@ -129,12 +132,12 @@ std::vector<IndexRequest> PlaybackLog::make_index_requests(TrackId track_id,
       {{.track_id = track_id, .position = position.is_set() ? position : live_position}});
 }
 
-std::vector<IndexRequest> PlaybackLog::make_open_range_requests() const {
+std::vector<IndexRequest> PlaybackLog::make_open_range_requests(Duration rtt) const {
   if (!awaits_cutoff()) return complete_index_requests({});
   std::vector<IndexRequest> requests =
       make_index_requests(cutoff_->position.track_id, cutoff_->position.sequence);
-  requests.front().query_nonce = cutoff_->nonce;
-  requests.front().expiry_age = now_ - cutoff_->time;
+  requests.front().expiry_age = now_ - cutoff_->time + rtt + cutoff_->rtt_margin;
+  requests.front().query_nonce = cutoff_->nonce + requests.front().expiry_age.count();
   return requests;
 }
 
@@ -208,7 +211,17 @@ void PlaybackLog::suspend_log(std::uint64_t nonce) {
 }
 
 void PlaybackLog::resolve_cutoff(const IndexUpdate& update, std::span<const Key256> origin_keys) {
-  if (!cutoff_ || update.query_nonce != cutoff_->nonce) return;
+  if (!cutoff_) return;
+  const std::uint64_t age_us = update.query_nonce - cutoff_->nonce;
+  if (age_us > static_cast<std::uint64_t>(2 * max_expiry_age.count())) return;
+  // An edge subtracts expiry_age from the query's arrival time. If the query has waited, as in a
+  // browser's handshake, the reply may name chunks that were due only after the cutoff.
+  if (const Duration excess = now_ - cutoff_->time - Duration{age_us}; excess > 0us) {
+    if (now_ - cutoff_->margin_time < max_rtt_margin_step) return;
+    cutoff_->margin_time = now_;
+    cutoff_->rtt_margin += std::min(excess, max_rtt_margin_step);
+    return;
+  }
   auto& [track_id, first] = cutoff_->position;
   const SequenceNumber last = update.checkpoint.sequence;
   if (update.track_id != track_id || !last.is_set()) return;

@@ -61,7 +61,7 @@ class PlaybackLog {
   [[nodiscard]] std::vector<IndexRequest> make_index_requests(TrackId track_id,
                                                               SequenceNumber position) const;
   // One request for each track with an open range.
-  [[nodiscard]] std::vector<IndexRequest> make_open_range_requests() const;
+  [[nodiscard]] std::vector<IndexRequest> make_open_range_requests(Duration rtt = {}) const;
 
   // Call at each admission. It ends an earlier match.
   void start_match(const MatchId& match);
@@ -72,7 +72,7 @@ class PlaybackLog {
   void reset_counters() { counters_ = {}; }
   // No chunk is due from now until the next play or skip, because access is denied or the viewer
   // uses the CDN. If earlier chunks may be overdue, make_open_range_requests asks for them with
-  // `nonce`.
+  // `nonce` plus the request's expiry_age in microseconds.
   void suspend_log(std::uint64_t nonce);
   // Like update_index, for the reply to that request.
   void resolve_cutoff(const IndexUpdate& update, std::span<const Key256> origin_keys);
@@ -124,6 +124,8 @@ class PlaybackLog {
     std::uint64_t nonce = 0;
     TimePoint time;
     bool is_answered = false;
+    Duration rtt_margin = 50ms;
+    TimePoint margin_time = infinite_past;  // When rtt_margin last grew.
   };
 
   void select_track(TrackId track_id);

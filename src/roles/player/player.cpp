@@ -243,9 +243,8 @@ class PlayerImpl final : public Session {
   }
   void send_index_queries(TimePoint now) override {
     network_.set_time(now);
-    for (IndexRequest request : timeline_.get_log().make_open_range_requests()) {
-      // The query takes up to this long to arrive.
-      if (request.query_nonce != 0) request.expiry_age += timeline_.get_stream().get_min_rtt();
+    for (const IndexRequest& request :
+         timeline_.get_log().make_open_range_requests(timeline_.get_stream().get_min_rtt())) {
       const Bytes query = encode_index_query(request);
       for (const EdgeConnection& edge : edges_) {
         if (is_shut_down_ || edge.is_denied() || request.query_nonce != 0)
@@ -339,9 +338,9 @@ class PlayerImpl final : public Session {
   void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
     is_outside_rollout_ |= status.is_outside_rollout;
     if (status.is_admitted && !status.lease.empty()) notices_.set_overflow_url(status.overflow_url);
-    if (status.stream_error == StreamError::ended) {
-      match_end_.handle_report(now, edge, status);
-    } else if (!lease_.is_active()) {
+    match_end_.handle_status(now, edge, status);
+    if (status.stream_error == StreamError::ended) return;
+    if (!lease_.is_active()) {
       notices_.report_stream_error(status);
     } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
       link_.add_rtt_sample(now, edge.site.id,
@@ -468,6 +467,7 @@ class PlayerImpl final : public Session {
     const std::optional<DenialCause> cause = notices_.find_session_denial(now);
     if (!cause) return false;
     timeline_.run_tick(now);  // It logs what a late player has missed by now.
+    timeline_.release_overdue_chunks(now);
     shut_down(now);
     is_stopped_ = true;
     can_defer_tick_ = false;

@@ -123,10 +123,14 @@ bool Timeline::has_unreleased_chunks() const {
          (get_assembler().is_started() && !get_assembler().is_finished());
 }
 
-void Timeline::end_session(TimePoint now) {
+void Timeline::release_overdue_chunks(TimePoint now) {
   for (Subscription* subscription : {find_previous(), &get_current()}) {
     if (subscription != nullptr) subscription->release_overdue_chunks(now);
   }
+}
+
+void Timeline::end_session(TimePoint now) {
+  release_overdue_chunks(now);
   if (has_switched_ && find_previous() == nullptr && get_assembler().is_started())
     log_.start_track(get_stream(), get_assembler().get_next_sequence());
   // A late chunk may have ended a gap since the last tick.

@@ -35,7 +35,9 @@ class Timeline {
   void set_match_end(TimePoint now, SequenceNumber end_sequence);
   // Requires set_match_end.
   [[nodiscard]] bool has_unreleased_chunks() const;
-  // Plays or logs the overdue chunks, and leaves the log at the position of the last switch.
+  // Plays the verified chunks whose deadlines may have passed, and logs the missing ones before.
+  void release_overdue_chunks(TimePoint now);
+  // Calls release_overdue_chunks, and leaves the log at the position of the last switch.
   void end_session(TimePoint now);
   // Logs the remaining chunks of the match as skips.
   void end_match(TimePoint now);

@@ -220,6 +220,19 @@ TEST_F(BrowserNetworkTest, ClosesASilentFogNodeOnlyWhileAnotherConnectionDeliver
   }
 }
 
+TEST_F(BrowserNetworkTest, APauseOfThePageIsNoSilenceOfAFogNode) {
+  network.request_introduction(udp_peer, {}, Bytes{4, 5});
+  network.send(Address::from_ipv4(2, 7000), request, {});
+  for (const ConnectionId id : {1, 2}) network.handle_open(id);
+  network.send(udp_peer, request, {});
+  receive_datagram(2, request);
+  network.set_time(now += 14s);
+  receive_datagram(2, request);
+  network.send(udp_peer, request, {});
+  advance_time(500ms);
+  EXPECT_TRUE(network.is_connected(udp_peer));
+}
+
 class SilentFogNodeTest : public BrowserNetworkTest {
  protected:
   // Connection 1 is unanswered for 4 s, while connection 2 delivers.

@@ -32,6 +32,25 @@ TEST_P(NextMatchAdmissionTest, PreviousViewerIsNoRestartAndWaitsWhileJoinsAreFro
   EXPECT_GT(player.played_count, 0);
 }
 
+TEST(BreakTest, WaitingPlayerSleepsBetweenItsRequests) {
+  SmallCluster cluster{{}, 40, 0, 2};
+  TestNode& player = cluster.add_player();
+  cluster.run_for(6s);
+  cluster.advance_match("main", 1);
+  cluster.run_for(10s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  int tick_count = 0;
+  for (int step = 0; step < 10'000; ++step) {
+    tick_count += player.node->get_next_timeout() <= cluster.get_time() ? 1 : 0;
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(tick_count, 200);
+  player.played_count = 0;
+  cluster.advance_match("main", 1);
+  cluster.run_for(5s);
+  EXPECT_GT(player.played_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Breaks, NextMatchAdmissionTest, testing::Values(200, 3000));
 
 }  // namespace

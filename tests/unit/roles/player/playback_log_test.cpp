@@ -318,12 +318,14 @@ TEST_F(PlaybackLogTest, CutoffNeedsTheNonceAndNamesItsTime) {
   receive_index();
   log.suspend_log(/*nonce=*/77);
   log.advance_time(now + 3s);
-  EXPECT_EQ(log.make_open_range_requests().at(0).query_nonce, 77);
-  EXPECT_EQ(log.make_open_range_requests().at(0).expiry_age, 3s);
-  answer_query(78, 9);
-  answer_query(77, 4'000'000'000);
+  const std::uint64_t nonce = log.make_open_range_requests().at(0).query_nonce;
+  EXPECT_EQ(log.make_open_range_requests().at(0).expiry_age, 3050ms);
+  answer_query(nonce ^ (1ULL << 40), 9);
+  answer_query(nonce - 400'000, 9);  // The reply to a query that has been under way for 0.4 s.
+  EXPECT_EQ(log.make_open_range_requests().at(0).expiry_age, 3300ms);
+  answer_query(nonce, 4'000'000'000);
   EXPECT_TRUE(log.awaits_cutoff());
-  for (int count = 0; count < 2; ++count) answer_query(77, 6);
+  for (int count = 0; count < 2; ++count) answer_query(nonce, 6);
   play_sequence(1, 50);
   EXPECT_THAT(events, ElementsAre("play 1:4", "late 1:5", "late 1:6", "gap 1:5", "play 1:50"));
 }
