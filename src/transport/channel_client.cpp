@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace fogrelay::inline transport {
 namespace {
 
@@ -273,7 +275,10 @@ void ChannelClient::transmit_message(ByteView message) {
 
 ByteView ChannelClient::send_sealed(ByteView prefix, ByteView plaintext) {
   const ByteView packet = seal_packet(keys_.client_key, prefix, send_counter_++, plaintext);
-  if (packet.empty() || packet.size() > path_.datagram_limit) return {};
+  if (packet.empty() || packet.size() > path_.datagram_limit) {
+    report_invariant_failure("a client's message fits into a datagram");
+    return {};
+  }
   network_->send(path_.address, packet, {});
   return packet;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
 #include "base/map_lookup.h"
 #include "wire/fog_token.h"
 
@@ -78,7 +79,8 @@ void ChannelServer::send_reply(Channel& channel, ByteView message) {
   const ReplyPrefix prefix{static_cast<std::uint8_t>(PacketType::sealed_reply),
                            channel.credential_serial};
   const std::uint64_t counter = channel.send_counter++;
-  if (reply_header_size + message.size() + noise::mac_size > peer.datagram_limit) return;
+  if (reply_header_size + message.size() + noise::mac_size > peer.datagram_limit)
+    return report_invariant_failure("a server's message fits into a datagram");
   if (reply_sink_ != nullptr && peer.can_send_in_background())
     return reply_sink_->add_reply(peer, prefix, counter, message);
   network_.send(peer.address, seal_packet(peer.keys.server_key, prefix, counter, message), {});

@@ -6,11 +6,11 @@
 #include <utility>
 
 #include "wire/codec.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::inline transport {
 namespace {
 
-constexpr std::size_t page_size = 1100;
 constexpr double page_egress_share = 0.005;  // Fits in the default edge_margin.
 constexpr double min_page_rate = 10;
 // An edge with an older list may replace a transfer that has made no progress for this long.
@@ -30,8 +30,8 @@ std::string add_signature_context(ByteView body) {
 }
 
 TokenBucket make_page_limit(Bitrate egress_cap) {
-  const double rate =
-      std::max(min_page_rate, page_egress_share * egress_cap.get_bytes_per_second() / page_size);
+  const double rate = std::max(
+      min_page_rate, page_egress_share * egress_cap.get_bytes_per_second() / site_list_page_size);
   return {rate, std::max(min_page_rate, rate / 10)};
 }
 
@@ -108,7 +108,7 @@ std::optional<SiteListPage> SiteListServer::make_page(TimePoint now, SiteListPro
   ++page_count_;
   const std::uint32_t offset = progress.offset < signed_list_.size() ? progress.offset : 0;
   const ByteView rest = ByteView{signed_list_}.subspan(offset);
-  const ByteView bytes = rest.first(std::min(rest.size(), page_size));
+  const ByteView bytes = rest.first(std::min(rest.size(), site_list_page_size));
   return SiteListPage{.version = latest_->site_list_version,
                       .offset = offset,
                       .is_last = bytes.size() == rest.size(),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/invariant.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::inline transport {
@@ -9,7 +10,6 @@ namespace {
 
 constexpr std::size_t header_size = 13;
 constexpr std::size_t mac_size = subscription_packet_overhead - header_size;
-constexpr std::size_t max_packet_size = 512;  // Only a status with index records exceeds 256.
 
 }  // namespace
 
@@ -32,9 +32,10 @@ std::uint64_t derive_subscription_id(const Key128& key) {
 
 void send_subscription_packet(Network& network, const Address& destination, PacketType type,
                               const Key128& key, std::uint32_t counter, ByteView message) {
-  std::array<std::uint8_t, max_packet_size> packet{static_cast<std::uint8_t>(type)};
+  std::array<std::uint8_t, max_subscription_packet_size> packet{static_cast<std::uint8_t>(type)};
   const std::size_t signed_size = header_size + message.size();
-  if (signed_size + mac_size > packet.size()) return;
+  if (signed_size + mac_size > packet.size())
+    return report_invariant_failure("a subscription's message fits into its packet");
   write_big_endian(&packet[1], derive_subscription_id(key));
   write_big_endian(&packet[9], counter);
   std::ranges::copy(message, &packet[header_size]);
@@ -44,7 +45,8 @@ void send_subscription_packet(Network& network, const Address& destination, Pack
 }
 
 std::optional<SubscriptionPacket> parse_subscription_packet(ByteView datagram) {
-  if (datagram.size() <= subscription_packet_overhead || datagram.size() > max_packet_size) {
+  if (datagram.size() <= subscription_packet_overhead ||
+      datagram.size() > max_subscription_packet_size) {
     return std::nullopt;
   }
   return SubscriptionPacket{

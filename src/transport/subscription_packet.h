@@ -17,6 +17,7 @@ inline constexpr Duration subscription_renewal_interval = 1500ms;
 // A fog node ends a subscription that has not been renewed for this long.
 inline constexpr Duration subscription_timeout = 5s;
 inline constexpr std::size_t subscription_packet_overhead = 21;
+inline constexpr std::size_t max_subscription_packet_size = 512;
 inline constexpr std::size_t punch_packet_size = 9;
 
 // `channel_keys` belong to the fog node's channel to the scheduler that issued `ticket`.

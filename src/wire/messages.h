@@ -332,6 +332,7 @@ struct FeedStatus {
   std::vector<IndexUpdate> index_updates;  // They answer FeedUpdate::index_requests.
   bool may_have_starved_players = false;   // At this edge or another.
   bool omits_tracks = false;
+  bool omits_fed_tracks = false;  // Some of the fed tracks are listed in turn too.
 };
 
 // An edge's part of the audience and of the supply. All rates are wire rates.

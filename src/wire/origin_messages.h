@@ -12,7 +12,7 @@
 
 namespace fogrelay::inline wire {
 
-// These keep an OriginStatus within max_message_size.
+// These keep an OriginStatus within a datagram between servers.
 inline constexpr std::size_t max_status_range_count = 48;
 inline constexpr std::size_t max_status_track_count = 32;
 inline constexpr std::size_t max_status_clock_count = 4;

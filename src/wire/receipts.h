@@ -11,7 +11,7 @@ namespace fogrelay::inline wire {
 inline constexpr Duration max_receipt_age = 13min;
 inline constexpr Duration receipt_key_lifetime = 30min;
 inline constexpr std::size_t max_receipt_size = 52;        // Encoded in a ReceiptReport.
-inline constexpr std::size_t max_final_receipt_size = 80;  // Encoded in FinalReceipts.
+inline constexpr std::size_t max_final_receipt_size = 82;  // Encoded in FinalReceipts.
 inline constexpr std::uint64_t max_receipt_serial = std::uint64_t{1} << 48;
 
 // How long a subscription keeps one serial.

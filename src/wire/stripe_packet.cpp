@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/invariant.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::inline wire {
@@ -66,7 +67,10 @@ void send_packet(Network& network, const Address& destination, const Key128& tag
 }  // namespace
 
 std::size_t get_max_stripe_size(const Settings& settings, SequenceNumber sequence) {
-  return settings.datagrams_per_stripe * get_max_data_size(settings, sequence, max_datagram_size);
+  // No stripe is split into more than two datagrams, and each must also reach a browser.
+  return std::min(
+      settings.datagrams_per_stripe * get_max_data_size(settings, sequence, max_datagram_size),
+      2 * get_max_data_size(settings, sequence, max_datagram_size - data_channel_overhead));
 }
 
 std::size_t get_stripe_wire_size(const Settings& settings, SequenceNumber sequence,
@@ -86,7 +90,8 @@ void send_stripe(Network& network, const Address& destination, const Key128& tag
     return;
   }
   const std::size_t first_size = (stripe.size() + 1) / 2;
-  if (first_size + long_stripe_header_size > datagram_limit) return;
+  if (first_size + get_header_size(needs_long_header(header.sequence)) > datagram_limit)
+    return report_invariant_failure("half a stripe fits into a datagram");
   send_packet(network, destination, tag_key, header, first_half_flag, stripe.first(first_size));
   send_packet(network, destination, tag_key, header, second_half_flag, stripe.subspan(first_size));
 }

@@ -85,7 +85,7 @@ struct StripeHeader {
                                                std::size_t datagram_limit = max_datagram_size);
 
 // Sends `stripe` in one datagram, or in two if it exceeds settings.max_packet_size or
-// `datagram_limit`. Sends nothing if a half exceeds `datagram_limit` too.
+// `datagram_limit`. A half must not exceed `datagram_limit`.
 void send_stripe(Network& network, const Address& destination, const Key128& tag_key,
                  const Settings& settings, const StripeHeader& header, ByteView stripe,
                  std::size_t datagram_limit = max_datagram_size);

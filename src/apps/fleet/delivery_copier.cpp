@@ -9,11 +9,11 @@
 #include "control/json_parser.h"
 #include "drivers/posix/clock.h"
 #include "wire/credentials.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::fleet {
 namespace {
 
-constexpr std::size_t page_size = 1000;
 constexpr int attempt_count = 8;  // For one page.
 constexpr std::size_t max_queued_request_count = 16;
 constexpr std::size_t max_refused_count = 100'000;
@@ -121,11 +121,12 @@ void DeliveryCopier::answer_request(const FileRequest& request, Document& docume
   const ByteView rest =
       to_byte_view(document.content)
           .subspan(std::min<std::size_t>(request.offset, document.content.size()));
-  const ByteView page = rest.first(std::min(rest.size(), page_size));
-  config_.send_message(request.requester_site_id, FilePage{.nonce = request.nonce,
-                                                           .content_hash = document.content_hash,
-                                                           .bytes = {page.begin(), page.end()},
-                                                           .is_last = rest.size() <= page_size});
+  const ByteView page = rest.first(std::min(rest.size(), file_page_size));
+  config_.send_message(request.requester_site_id,
+                       FilePage{.nonce = request.nonce,
+                                .content_hash = document.content_hash,
+                                .bytes = {page.begin(), page.end()},
+                                .is_last = rest.size() <= file_page_size});
 }
 
 std::optional<std::string> DeliveryCopier::read_document(const FileRequest& request) {
@@ -349,7 +350,7 @@ void DeliveryCopier::fetch_document(const std::stop_token& stop_token, std::uint
       throw std::runtime_error(fmt::format("\"{}\" has changed during the transfer", request.name));
     }
     content += to_string_view(page.bytes);
-    if (page.is_last || page.bytes.size() != page_size) {
+    if (page.is_last || page.bytes.size() != file_page_size) {
       document.content = std::move(content);
       document.content_hash = page.content_hash;
       return;

@@ -9,7 +9,7 @@
 #include "roles/edge/players/rollout.h"
 #include "roles/edge/stream/track_set.h"
 #include "transport/content_key_cache.h"
-#include "wire/messages.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::edge {
 
@@ -42,7 +42,17 @@ struct EdgeContext {
       if (server.get_peer(peer).is_provisional)
         return server.send_message(peer, encode_control_message(remove_access(message)));
     }
-    server.send_message(peer, encode_control_message(message));
+    const ByteView bytes = encode_control_message(message);
+    if constexpr (std::same_as<Message, EdgeStatus>) {
+      if (bytes.size() > server.get_peer(peer).get_message_limit())
+        return send_long_status(peer, message);
+    }
+    server.send_message(peer, bytes);
+  }
+  void send_long_status(PeerIndex peer, EdgeStatus status) {
+    const auto announcement = shorten_message(status, server.get_peer(peer).get_message_limit());
+    server.send_message(peer, encode_control_message(status));
+    if (announcement) server.send_message(peer, encode_control_message(*announcement));
   }
   [[nodiscard]] double get_weight(PeerIndex peer) const {
     return get_stripe_weight(settings, server.get_peer(peer).get_wire_overhead());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/message_limits.h"
+
 namespace fogrelay::fog {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr Duration refusal_duration = 2s;
 
 constexpr Duration min_repair_interval = 30ms;
 constexpr Duration min_substitute_interval = 100ms;  // The edge then lacks CPU time.
-constexpr std::size_t max_request_count = 40;        // Fits in one message.
+constexpr std::size_t max_request_count = 40;        // In one message, for all tracks.
+constexpr std::size_t rotation_step = 163;           // A prime above max_track_count.
 constexpr std::uint32_t max_unfed_status_count = 6;
 
 }  // namespace
@@ -187,12 +190,10 @@ TrackFeed FeedClient::take_request(TimePoint now, const EdgeState& edge, FeedTra
   // A new feed starts after the last received chunk, even if the old feed ends first.
   const bool should_resume = std::exchange(track.is_new, false) ||
                              ((is_stalled || !edge.is_confirmed) && data_age < deadline);
-  const auto held_count = std::ranges::count_if(
-      tracks_.get_tracks(), [](const auto& entry) { return entry.second.is_held; });
   const FeedGaps::RequestLimits limits{
       .retry_time = now + std::min(primary_update_interval, edge.get_retry_timeout()),
       .max_distance = (deadline * 7 / 8 - std::min(deadline, data_age)) / track.chunk_interval,
-      .max_count = max_request_count / static_cast<std::size_t>(held_count)};
+      .max_count = std::max<std::size_t>(1, max_request_count / tracks_.get_held_count())};
   TrackFeed request{track.id, should_resume ? track.gaps.get_highest_sequence() : SequenceNumber{}};
   if (edge.can_repair(now))
     request.missing_stripes = track.gaps.take_requests(now, stripe_indices_, limits);
@@ -234,6 +235,7 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
     std::ranges::rotate(requests, requests.begin() + offset);
     requests.resize(max_index_request_count);
   }
+  shorten_message(update_, edge.get_path().get_message_limit(), rotation_count_ * rotation_step);
   edge.send_request(now, update_);
   const bool is_active = is_primary && !edge.is_silent(now);
   // Until an edge returns, every wait adds to the backlog.

@@ -25,7 +25,7 @@ bool FeedTracks::handle_status(TimePoint now, const FeedStatus& status) {
   for (const TrackStatus& other : status.other_tracks) update_track(now, other);
   slot_rate_ = 0;
   for (auto& [id, track] : tracks_) {
-    const bool is_listed_in_turn = status.omits_tracks && !track.is_held;
+    const bool is_listed_in_turn = track.is_held ? status.omits_fed_tracks : status.omits_tracks;
     track.is_live = track.listing_time == now || (track.is_live && is_listed_in_turn &&
                                                   now - track.listing_time < listing_timeout);
     if (!track.is_live || track.stripe_rate <= slot_rate_) continue;
@@ -77,6 +77,7 @@ bool FeedTracks::select_tracks(TimePoint now) {
     const bool is_held = &track == primary_ || is_used(track);
     if (std::exchange(track.is_held, is_held) == is_held) continue;
     has_changed = true;
+    held_count_ = is_held ? held_count_ + 1 : held_count_ - 1;
     track.is_new = is_held;
     // The position of a track that statuses list in turn is too old to resume from.
     const bool is_position_current = track.listing_time == status_time_;

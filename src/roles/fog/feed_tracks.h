@@ -47,6 +47,7 @@ class FeedTracks {
   [[nodiscard]] const FeedTrack* find_track(TrackId id) const { return find_value(tracks_, id); }
   [[nodiscard]] std::map<TrackId, FeedTrack>& get_tracks() { return tracks_; }
   [[nodiscard]] const std::map<TrackId, FeedTrack>& get_tracks() const { return tracks_; }
+  [[nodiscard]] std::size_t get_held_count() const { return held_count_; }
   // The highest stripe rate of a live track, which is the size of a slot. It is 0 until an edge has
   // answered.
   [[nodiscard]] double get_slot_rate() const { return slot_rate_; }
@@ -65,6 +66,7 @@ class FeedTracks {
 
   std::map<TrackId, FeedTrack> tracks_;  // None is ever removed.
   FeedTrack* primary_;
+  std::size_t held_count_ = 1;
   double slot_rate_ = 0;
   TrackId slot_track_id_;
   TimePoint status_time_ = infinite_past;

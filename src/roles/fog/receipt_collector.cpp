@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/message_limits.h"
+
 namespace fogrelay::fog {
 namespace {
 
 constexpr Duration min_retry_interval = 6s;  // A scheduler syncs within 5 s.
 // After this long without a status, an empty report probes the scheduler at min_retry_interval.
 constexpr Duration outage_threshold = 30s;
-constexpr std::size_t max_report_header_size = 24;
 // For each scheduler: max_receipt_age of a node with max_slot_count subscribers.
 constexpr std::size_t max_closed_count = 430'000;
 // The reports of one tick carry twice what the subscriptions produce, and more during a backlog.
@@ -105,7 +106,7 @@ void ReceiptCollector::handle_status(TimePoint now, std::uint32_t site_id,
 
 void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site_id,
                                 std::size_t max_message_size) {
-  max_receipts_per_report_ = (max_message_size - max_report_header_size) / max_receipt_size;
+  max_receipts_per_report_ = (max_message_size - max_receipt_report_header_size) / max_receipt_size;
   if (site_id) {
     site_id_ = site_id;
     schedulers_.try_emplace(*site_id);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -10,16 +11,14 @@ namespace {
 constexpr Duration sweep_interval = 1min;
 // A receipt is valid for receipt_key_lifetime before and after the minute of its key.
 constexpr Duration node_lifetime = 3 * receipt_key_lifetime;
-constexpr Duration max_serial_extension = 10s;  // By lost offers, beyond a second period.
-constexpr std::size_t max_range_count = 2048;   // For each node.
-constexpr std::size_t max_status_header_size = 48;
+constexpr Duration max_serial_extension = 10s;       // By lost offers, beyond a second period.
+constexpr std::size_t max_range_count = 2048;        // For each node.
 constexpr Duration max_retired_use_duration = 2min;  // For each node.
 constexpr Duration max_retired_use_gap = 6s;         // A longer one counts as an outage.
 // Of players' receipts. A power cut of a third of a full site's nodes ends 300,000 subscriptions.
 constexpr std::size_t max_waiting_count = 300'000;
 constexpr std::size_t max_retries_per_tick = 5000;
 constexpr Duration max_wait_duration = 1min;
-constexpr std::size_t max_range_size = 18;
 
 bool is_revoked(const std::map<std::uint64_t, TimePoint>& times, TimePoint now, std::uint64_t id) {
   const TimePoint* time = find_value(times, id);
@@ -97,8 +96,8 @@ ReceiptStatus DeliveryLedger::handle_report(TimePoint now, Duration wall_time,
                        .process_id = process_id_};
   if (const SerialSet* stored =
           stored_serials_ ? find_value(*stored_serials_, node_id) : &node.serials) {
-    status.stored_ranges =
-        select_ranges(*stored, report, (max_reply_size - max_status_header_size) / max_range_size);
+    status.stored_ranges = select_ranges(
+        *stored, report, (max_reply_size - max_receipt_status_header_size) / max_serial_range_size);
     if (process_id_ != 0) {
       if (const auto serial = find_first_uncopied(*stored, copied_serials_[node_id]))
         status.first_uncopied_serial = std::max<std::uint64_t>(*serial, 1);

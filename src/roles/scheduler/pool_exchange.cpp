@@ -2,6 +2,7 @@
 
 #include "base/map_lookup.h"
 #include "policy/account_home.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -9,7 +10,6 @@ namespace {
 constexpr Duration min_cycle_duration = 250ms;
 constexpr Duration min_poll_interval = 5ms;  // A cycle over 300 sites takes 1.5 s.
 constexpr std::int64_t report_cycle_count = 4;
-constexpr std::size_t max_quota_entry_size = 22;  // With its share of the header.
 
 }  // namespace
 

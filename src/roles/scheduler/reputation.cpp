@@ -6,11 +6,11 @@
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::scheduler {
 namespace {
 
-constexpr std::size_t max_source_count = 64;
 constexpr std::uint32_t min_expected_count = 20;
 constexpr double max_counted_stripe_count = 1000;
 constexpr std::size_t min_compared_count = 5;
@@ -57,7 +57,7 @@ bool has_excess_loss(const SourceReport& source, double median_loss) {
 
 void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
                                const ReceiverReport& report) {
-  if (report.sources.size() > max_source_count) return;
+  if (report.sources.size() > max_reported_source_count) return;
   const std::optional<double> median_loss = find_median_loss(report);
   // A player sends the same report to each of its schedulers, so each counts only its own nodes.
   for (const SourceReport& source : report.sources) {

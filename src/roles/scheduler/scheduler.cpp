@@ -22,6 +22,7 @@
 #include "transport/subscription_packet.h"
 #include "wire/credentials.h"
 #include "wire/home_sites.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -32,9 +33,6 @@ constexpr Duration disclosure_save_interval = 3s;
 constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
 constexpr Duration max_receipt_gap = 1s;  // Between the reports of that handover.
 constexpr Duration max_handover_extension = 30s;
-constexpr std::size_t max_grant_size = 96;  // With IPv6, and its share of the other fields.
-// Assignment::site_id, receipt_key and retry_after, and the nodes that its grants replace.
-constexpr std::size_t max_header_size = 108;
 constexpr double max_credit_rate = RequestGate::max_request_rate;  // Of messages with receipts.
 constexpr Duration min_repetition_interval = 50ms;  // A browser's requests wait for its handshake.
 // After an answer that lacks stripes. Only heartbeats can change the next one.
@@ -302,6 +300,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
 
   // A player sends all to one scheduler, which forwards those of borrowed nodes.
   void handle_final_receipts(TimePoint now, PeerIndex peer, const FinalReceipts& receipts) {
+    if (receipts.receipts.size() > max_final_receipt_count) return;
     const bool is_forwarded = server_.get_peer(peer).role == PeerRole::server;
     if (is_forwarded ? !credit_limit_.try_consume_tokens(now, 1) : !try_consume_receipts(now, peer))
       return;
@@ -325,6 +324,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   }
 
   void grant_quotas(TimePoint now, PeerIndex peer, QuotaTransfer transfer) {
+    if (transfer.entries.size() > max_message_size / max_quota_entry_size) return;
     for (QuotaEntry& entry : transfer.entries)
       entry = ledger_.get_quotas().grant_request(now, entry);
     server_.send_message(peer, encode_control_message(transfer));
@@ -389,6 +389,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   }
 
   void introduce_socket(TimePoint now, const Address& source, ByteView request) {
+    if (request.size() > IntroductionTokens::token_size + max_ice_check_size) return;
     const ByteView token = request.first(std::min(request.size(), IntroductionTokens::token_size));
     const auto claim = introduction_tokens_.verify_token(now, token, source);
     const FogEntry* entry = claim ? pool_.find_node(claim->node_id) : nullptr;
@@ -545,7 +546,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     for (const Match& match : matches) {
       const Peer& node = server_.get_peer(match.entry->peer);
       Bytes introduction_token = introduce_player(now, peer, *match.entry);
-      if (assignment.grants.size() == (player.get_message_limit() - max_header_size) / grant_size) {
+      if (assignment.grants.size() ==
+          (player.get_message_limit() - max_assignment_header_size) / grant_size) {
         server_.send_message(peer, encode_control_message(assignment));
         assignment.grants.clear();
       }

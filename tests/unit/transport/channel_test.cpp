@@ -198,7 +198,7 @@ TEST_F(ChannelSurgeTest, BoundsTheDeferredPacketsOfOneExchangeAndDeliversNoRepla
   EXPECT_THAT(requests, ElementsAre("join"));
 }
 
-TEST_F(ChannelTest, ConnectsWithinTheSmallestDatagramLimitAndDiscardsALargerMessage) {
+TEST_F(ChannelTest, ConnectsWithinTheSmallestDatagramLimitAndReportsALargerMessage) {
   client_network.datagram_limit = server_network.datagram_limit = min_datagram_limit;
   create_viewer_with_largest_token();
   const std::string message(client->get_path().get_message_limit(), 'a');
@@ -206,10 +206,10 @@ TEST_F(ChannelTest, ConnectsWithinTheSmallestDatagramLimitAndDiscardsALargerMess
   EXPECT_THAT(requests, ElementsAre(message));
   EXPECT_THAT(client_datagrams, testing::Each(testing::SizeIs(testing::Le(min_datagram_limit))));
 
-  client->send_message(now, Bytes(min_datagram_limit));
-  server->send_message(0, Bytes(min_datagram_limit));
-  EXPECT_THAT(client_network.datagrams, IsEmpty());
-  EXPECT_THAT(server_network.datagrams, IsEmpty());
+  EXPECT_DEATH(client->send_message(now, Bytes(min_datagram_limit)),
+               "invariant violated: a client's message fits");
+  EXPECT_DEATH(server->send_message(0, Bytes(min_datagram_limit)),
+               "invariant violated: a server's message fits");
 }
 
 TEST_F(ChannelTest, DeniesAForgedTokenAndATokenForAnotherRole) {

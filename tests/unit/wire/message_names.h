@@ -70,7 +70,8 @@ BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
-                       drain_share, index_updates, may_have_starved_players, omits_tracks))
+                       drain_share, index_updates, may_have_starved_players, omits_tracks,
+                       omits_fed_tracks))
 BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "roles/edge/stream/index_replies.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -15,7 +16,6 @@ constexpr Duration backfill_retry_interval = 400ms;
 constexpr double max_drain_utilization = 0.8;
 // A status lists all tracks of a small catalog. See journal/many-matches.md.
 constexpr std::size_t max_complete_track_count = 16;
-constexpr std::ptrdiff_t max_listed_track_count = 36;
 constexpr std::ptrdiff_t rotating_track_count = 12;
 constexpr std::ptrdiff_t prefetch_distance = 8;  // In feeds.
 
@@ -161,14 +161,15 @@ void FeedService::select_listed_tracks(const FeedUpdate& update, Feed& feed,
         return std::ranges::count(fed_streams, find_stream(track.track_id)) > 0;
       });
   // The fed tracks precede the other renditions of their streams, which may not all fit.
-  std::stable_partition(tracks.begin(), others, [&](const TrackStatus& track) {
+  const auto fed_end = std::stable_partition(tracks.begin(), others, [&](const TrackStatus& track) {
     return std::ranges::count(feed.track_ids, track.track_id) > 0;
   });
-  const auto listed_end = std::min(
-      others,
-      tracks.begin() + std::min(std::ssize(tracks), max_listed_track_count - rotating_track_count));
+  const auto listed_end =
+      tracks.begin() + std::min<std::ptrdiff_t>(others - tracks.begin(),
+                                                max_listed_track_count - rotating_track_count);
   const std::ptrdiff_t other_count = tracks.end() - listed_end;
   if (other_count <= rotating_track_count) return;
+  status.omits_fed_tracks = fed_end > listed_end;
   std::rotate(listed_end, listed_end + feed.rotation_offset % other_count, tracks.end());
   feed.rotation_offset += rotating_track_count;
   tracks.erase(listed_end + rotating_track_count, tracks.end());

@@ -1,10 +1,11 @@
 #include "roles/edge/players/repair_service.h"
 
+#include "wire/message_limits.h"
+
 namespace fogrelay::edge {
 namespace {
 
 constexpr Duration repair_refusal_duration = 150ms;
-constexpr std::size_t max_request_count = 64;
 constexpr double audit_cost = 2;  // In stripes of the player's repair budget.
 
 bool has_queue_room(const EdgeContext& context, const EdgeSession& session, StripeMask mask) {
@@ -77,7 +78,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     last_sequence = std::min(last_sequence, context.index->find_last_chunk(track->id, match));
   }
   if (!sessions.adopt_lease(now, peer, *track, request.lease) ||
-      request.requests.size() > max_request_count) {
+      request.requests.size() > max_requested_count) {
     return;
   }
   EdgeSession& session = sessions.get_session(peer);
@@ -143,7 +144,7 @@ void handle_audit_request(EdgeContext& context, PlayerSessions& sessions, TimePo
   StoredChunk* chunk = track == nullptr ? nullptr : track->store.find_chunk(request.sequence);
   if (chunk == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
       request.hashes.size() != request.stripe_indices.size() ||
-      request.hashes.size() > max_request_count ||
+      request.hashes.size() > max_requested_count ||
       !sessions.get_session(peer).repair_bucket.try_consume_tokens(now, audit_cost)) {
     return;
   }

@@ -5,12 +5,12 @@
 
 #include "policy/account_home.h"
 #include "transport/cluster_datagram.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::edge {
 namespace {
 
 constexpr Duration max_batch_delay = 1s;
-constexpr std::size_t max_batch_size = 22;  // A claim has up to 50 bytes.
 constexpr Duration reply_timeout = 1s;
 constexpr Duration max_reply_age = 3s;          // An older reply may be a replay.
 constexpr std::size_t max_scheduler_count = 8;  // That get one claim.
@@ -63,7 +63,7 @@ void StreamReporter::send_claims(TimePoint now, const std::vector<RunningStream>
       Scheduler& scheduler = schedulers_[get_home_index(stream.claim.viewer_id, count, rank)];
       if (scheduler.claims.empty()) scheduler.due_time = now + max_batch_delay;
       scheduler.claims.push_back(stream);
-      if (scheduler.claims.size() == max_batch_size) send_batch(now, scheduler);
+      if (scheduler.claims.size() == max_claim_count) send_batch(now, scheduler);
       if (!scheduler.is_silent(now)) break;
     }
   }

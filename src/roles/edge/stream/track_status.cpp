@@ -47,9 +47,8 @@ void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track
       status.keys.push_back(*key);
     }
   };
-  // The ids of a staged generation. They wait for a status without a catalog, which has the room.
-  const Generation generation =
-      status.catalog.empty() ? context.config.keys->get_newest_generation() : 0;
+  // The ids of a staged generation come last, because shorten_message omits the last keys.
+  const Generation generation = context.config.keys->get_newest_generation();
   const std::uint32_t staged_id = move_key_id(current_id, generation);
   const std::uint32_t newest_id = move_key_id(current_id + 1, generation);
   if (update.newest_key_id == newest_id && !update.missing_key_id) return;

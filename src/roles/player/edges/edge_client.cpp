@@ -6,11 +6,11 @@
 #include "transport/playback_counts.h"
 #include "wire/index_compaction.h"
 #include "wire/jwt_encoding.h"
+#include "wire/message_limits.h"
 
 namespace fogrelay::player {
 namespace {
 
-constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
 constexpr Duration renewal_interval = 2s;
 constexpr Duration standby_renewal_interval = channel_idle_timeout * 2 / 3;
 // An earlier update would cost the edge more in further statuses than the saved datagram.
@@ -424,7 +424,7 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
   while (!batch.empty()) {
     const QueuedRepair first = batch.front();
     EdgeConnection& edge = edges_[first.edge_index];
-    const std::size_t max_count = edge.get_path().get_message_limit() / max_request_size;
+    const std::size_t max_count = edge.get_path().get_message_limit() / max_stripe_request_size;
     RepairRequest message{
         .is_catch_up = first.is_catch_up,
         .omitted_count = timeline_.get_fog().take_omitted_count(),
@@ -442,7 +442,7 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
     });
     // A window already limits the requests on a narrow line, and those after a join or a switch.
     if (is_discovery_complete_ && !is_downlink_narrow()) budget_.record_request(now);
-    // The update takes at most the other half of the message.
+    // The update usually fits into the other half of the message.
     if (can_advance_update(now, edge, max_update_advance) &&
         message.requests.size() <= max_count / 2) {
       message.track_id = track_id;
@@ -719,6 +719,8 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge,
   if (update.needs_start)
     update.admission_sequence = timeline_.get_current().get_start().get_searched_sequence();
   update.repair = std::move(repair);
+  if (const auto separate_repair = shorten_message(update, edge.get_path().get_message_limit()))
+    send_with_lease(now, edge, *separate_repair, separate_repair->track_id);
   edge.send_request(now, update);
   if ((edge.requested_mask & ~edge.sent_mask) != 0) edge.growth_time = now;
   edge.sent_mask = edge.requested_mask;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wire/credentials.h"
+#include "wire/message_limits.h"
 #include "wire/rehearsal.h"
 
 namespace fogrelay::player {
@@ -170,10 +171,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   if (keeps_id) request_->granted_stripes = previous->granted_stripes;
   if (!keeps_id) scheduler.request_id = ++request_id_;
   request.request_id = scheduler.request_id;
-  while (!request.excluded_node_ids.empty() &&
-         encode_control_message(request).size() > scheduler.get_path().get_message_limit()) {
-    request.excluded_node_ids.pop_back();
-  }
+  shorten_message(request, scheduler.get_path().get_message_limit());
   if (!scheduler.has_rtt()) scheduler.add_rtt_sample(home_edge.get_rtt());
   scheduler.send_request(now, request);
 }
@@ -282,6 +280,7 @@ void SchedulerClient::send_report(TimePoint now, ReceiverReport report,
   for (SchedulerConnection& scheduler : schedulers_) {
     if (((scheduler_mask >> *scheduler.id) & 1) == 0) continue;
     scheduler.use_time = now;
+    shorten_message(report, scheduler.get_path().get_message_limit());
     scheduler.send_notification(now, report);
   }
 }
