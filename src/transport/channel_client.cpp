@@ -26,7 +26,7 @@ ChannelClient::ChannelClient(const ClientIdentity& identity, Network& network,
 
 void ChannelClient::send_message(TimePoint now, ByteView message) {
   identity_->follow_key_ring();
-  if (now < denial_backoff_end_time_ && hash_token() == denied_token_hash_) return;
+  if (is_backing_off(now)) return;
   network_->trace_message(Direction::sent, path_.address, message);
   if (state_ == State::connecting && now - credential_time_ > cookie_lifetime) reset_state();
   // A lease that has arrived since the cookie saves the server a scalar multiplication.

@@ -55,6 +55,10 @@ class ChannelClient {
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   // True from a refusal of the token until the server next accepts a channel.
   [[nodiscard]] bool is_denied() const { return denial_count_ > 0; }
+  // True while a denial makes send_message discard the messages.
+  [[nodiscard]] bool is_backing_off(TimePoint now) const {
+    return now < denial_backoff_end_time_ && hash_token() == denied_token_hash_;
+  }
   // These two require is_denied().
   [[nodiscard]] DenialCause get_denial_cause() const { return denial_cause_; }
   // For a refused handshake, this is the time of its cookie.

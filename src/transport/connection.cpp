@@ -19,7 +19,7 @@ Reception Connection::receive_datagram(TimePoint now, ByteView datagram) {
   const bool had_keys = has_keys();
   const std::optional<ByteView> message = handle_datagram(now, datagram);
   if (get_generation() != generation)
-    return {is_denied() ? ChannelEvent::denied : ChannelEvent::reset};
+    return {is_backing_off(now) ? ChannelEvent::denied : ChannelEvent::reset};
   const bool is_cookie = !had_keys && has_keys();
   if (is_cookie) cookie_time_ = now;
   if (is_cookie && unanswered_count_ > 0 && !is_silent(now)) {

@@ -43,7 +43,9 @@ struct EdgeSession {
   Bitrate max_rate;                         // These two are as in the last PlayerUpdate.
   SequenceNumber playback_sequence;
   std::optional<MatchId> match;  // PlayerUpdate::match of the latest accepted update.
-  Bitrate pacing_rate;           // Of direct stripes. Zero: unpaced.
+  // Peer::match at that update or at a later admission. Any later request may advance Peer::match.
+  std::optional<MatchId> join_match;
+  Bitrate pacing_rate;  // Of direct stripes. Zero: unpaced.
 
   // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
@@ -87,6 +89,10 @@ struct EdgeSession {
   }
   [[nodiscard]] bool is_confirmed() const {
     return is_streaming() || std::holds_alternative<state::Discovering>(state);
+  }
+  // The match that the player is in, as far as the edge knows.
+  [[nodiscard]] std::optional<MatchId> get_match(const std::optional<MatchId>& fallback) const {
+    return match ? match : join_match ? join_match : fallback;
   }
   [[nodiscard]] bool has_lease() const {
     return is_confirmed() || std::holds_alternative<state::Offered>(state);

@@ -58,6 +58,9 @@ void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& up
     entry.position.priority = sessions_.take_over_session(now, peer, entry.player_start_time)
                                   .value_or(entry.position.priority);
   }
+  // A class of its own could have no queue, and look cheap for lack of searches.
+  if (!update.nat_type && session.join_class < JoinClass::fog_unreachable)
+    session.join_class = find_oldest_nat_class().value_or(session.join_class);
   // This erases the previous entries: the player's class changes once it knows its NAT type.
   sessions_.apply_event(now, peer, event::Enqueue{entry});
   TrackQueues& queues = queues_[session.track->id];
@@ -141,6 +144,16 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
 ByteRate JoinQueue::get_join_cost(PeerIndex peer) const {
   const EdgeTrack& track = renditions_.get_join_track(sessions_.get_session(peer));
   return context_.get_stripe_rate(track.id, peer) * data_stripe_count;
+}
+
+std::optional<JoinClass> JoinQueue::find_oldest_nat_class() const {
+  std::optional<std::pair<QueuePosition, JoinClass>> oldest;
+  for (const JoinClass join_class : nat_classes) {
+    const auto* entry = find_first_admissible(static_cast<std::size_t>(join_class));
+    if (entry != nullptr && (!oldest || entry->first < oldest->first))
+      oldest = {entry->first, join_class};
+  }
+  return oldest ? std::optional{oldest->second} : std::nullopt;
 }
 
 std::optional<PeerIndex> JoinQueue::find_oldest_player() const {

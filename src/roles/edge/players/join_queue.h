@@ -63,6 +63,8 @@ class JoinQueue {
   // The first player of the class that the edge could serve if it had no other, or nullptr.
   [[nodiscard]] const WaitingQueue::value_type* find_first_admissible(
       std::size_t class_index) const;
+  // The class of the first waiting player that can use fog nodes.
+  [[nodiscard]] std::optional<JoinClass> find_oldest_nat_class() const;
   // The earliest first join among the heads of the classes, without those that the edge's feeds or
   // max_edge_only_fraction exclude.
   [[nodiscard]] std::optional<PeerIndex> find_oldest_player() const;

@@ -322,6 +322,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       context_.server.get_peer(peer).is_reliable() ? Bitrate{} : update.downlink_rate;
   session.playback_sequence = update.playback_sequence;
   session.match = update.match;
+  session.join_match = context_.server.get_peer(peer).match;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   const bool is_provisional = context_.server.get_peer(peer).is_provisional;
@@ -524,6 +525,7 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   sessions_.apply_event(now, peer, event::Admit{now});
   session.is_home = session.needs_start = true;
   session.has_switched = false;
+  session.join_match = context_.server.get_peer(peer).match;
   session.lease_issuer.player_id = session.key.value().player_id;
   session.lease_issuer.start_time = context_.config.get_wall_time(now);
   session.stream_evidence = {};
@@ -593,7 +595,7 @@ void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   const EdgeSession& session = sessions_.get_session(peer);
   // has_access would authorize the session of an ended match for the next one.
   const std::optional<MatchId> match = matches_.find_match(*session.track);
-  if (match && (is_break(*match) || !session.match.value_or(*match).covers_match(*match))) return;
+  if (match && (is_break(*match) || !session.get_match(match).value().covers_match(*match))) return;
   if (!has_access(now, peer)) return;
   EdgeStatus status = sessions_.make_status(now, peer);
   // A repeated first join confirms the admission, although no status may have reached the player.

@@ -373,8 +373,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
     status.referral_site_id = context_.referral_site_id;
   }
   // A player logs each chunk that a status names, and an unsolicited one can follow its match.
-  const std::optional<MatchId>& match =
-      session.match ? session.match : context_.server.get_peer(peer).match;
+  const std::optional<MatchId> match = session.get_match(context_.server.get_peer(peer).match);
   const IndexRecord* span = context_.index->get_chain(session.track->id).find_newest_record();
   if (!match || span == nullptr || match->covers_match(span->match)) {
     if (session.has_lease() && session.needs_start) status.start_sequence = session.start_sequence;

@@ -57,8 +57,7 @@ EdgeTrack* find_track_of_ended_match(EdgeContext& context, PeerIndex peer, Track
 SequenceNumber find_last_requestable_chunk(const EdgeContext& context, PeerIndex peer,
                                            const EdgeSession& session,
                                            const RepairRequest& request) {
-  std::optional<MatchId> match =
-      session.match ? session.match : context.server.get_peer(peer).match;
+  std::optional<MatchId> match = session.get_match(context.server.get_peer(peer).match);
   if (const std::optional<Lease> lease = parse_lease(request.lease)) match = lease->match;
   const IndexRecord* span = context.index->get_chain(request.track_id).find_newest_record();
   if (!match || span == nullptr || match->covers_match(span->match)) return live_position;

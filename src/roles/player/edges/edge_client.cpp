@@ -286,6 +286,14 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
 
 TimePoint EdgeClient::run_join(TimePoint now) {
   TimePoint next_time = infinite_future;
+  // A denied player asks all its edges in rounds, so that one denial answers each round. Between
+  // the rounds it would only repeat its requests to the edges that are down.
+  const bool is_between_rounds =
+      std::ranges::any_of(edges_, [&](const auto& edge) { return edge.is_backing_off(now); }) &&
+      std::ranges::none_of(edges_, [&](const EdgeConnection& edge) {
+        return !edge.is_home || (edge.is_established() && !edge.is_silent(now));
+      });
+  if (is_between_rounds) return next_time;
   bool should_request = true;
   TimePoint failure_time = infinite_past;  // When the latest edge fell silent.
   for (const EdgeConnection& edge : edges_) {

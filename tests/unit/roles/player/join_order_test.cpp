@@ -19,6 +19,21 @@ void replace_players(SmallCluster& cluster, std::vector<TestNode*>& players, int
   }
 }
 
+TEST(JoinOrderTest, ViewersWithTheSameNatAreAdmittedInTheOrderOfTheirArrival) {
+  SmallCluster cluster{{}, 18, 6};
+  std::vector<TestNode*> players = add_players(cluster, 24);
+  cluster.run_for(4s);
+  for (int step = 0; step < 20; ++step) {
+    replace_players(cluster, players, 1);
+    const auto is_waiting = [](const TestNode* player) {
+      return player->node != nullptr && !is_admitted(player);
+    };
+    const auto first_waiting = std::ranges::find_if(players, is_waiting);
+    ASSERT_NE(first_waiting, players.end());
+    ASSERT_EQ(std::count_if(first_waiting, players.end(), is_admitted), 0) << step;
+  }
+}
+
 TEST(JoinOrderTest, LaterViewersDoNotOvertakeOneWithoutFogNodesIndefinitely) {
   SmallCluster cluster{{.max_edge_only_fraction = 1}, 18, 20};
   std::vector<TestNode*> players = add_players(cluster, 24);
