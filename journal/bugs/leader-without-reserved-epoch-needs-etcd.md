@@ -1,6 +1,6 @@
 # While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester, who dropped large packets between the origins for 50 s while etcd was down.
 
@@ -13,4 +13,6 @@ stream resumed 7, 14, 26 and 51 s later, and after one of 300 s it did not resum
 leader without a reservation. More reserved epochs would be further ahead of the clock, and an epoch that etcd has not recorded
 could [have two leaders](rollback-wins-reserved-epoch.md).
 
-**Test.** `ReservedEpochTest.OpenBugLeaderResumesWithoutEtcdAfterALongReplicationFault` is expected to fail.
+**Fix.** The origins [elect by votes](../election-without-etcd.md) while etcd is down.
+
+**Test.** `EpochVotesTest.LeaderResumesAfterALongReplicationFault`, and the other tests of that suite.

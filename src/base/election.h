@@ -2,7 +2,8 @@
 //
 // The service holds one linearizable register: the newest epoch. An origin wins an epoch by a
 // compare-and-swap on it, so no two origins ever win the same one. The origins detect a failed
-// leader themselves, and a leader resigns by telling them; see journal/origin-election.md.
+// leader themselves, and a leader resigns by telling them; see journal/origin-election.md. While
+// the service is down, they can elect a leader by votes alone; see roles/origin/epoch_votes.h.
 #pragma once
 
 #include <optional>
@@ -39,6 +40,8 @@ class Election {
   [[nodiscard]] virtual std::optional<CampaignResult> poll_campaign_result(TimePoint now) = 0;
   // When poll_campaign_result returns a result, or infinite_future if that is not known yet.
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
+  // True if the service has failed, or would fail together with one more member.
+  [[nodiscard]] virtual bool is_degraded(TimePoint /*now*/) { return false; }
 };
 
 }  // namespace fogrelay::inline base

@@ -136,6 +136,14 @@ struct OriginStatus {
   // For another origin: the newest span record, committed or not, and the newest durable one.
   RecordId head_id;
   RecordId durable_head_id;
+  // For another origin. Bit n: this origin votes for origin n in `epoch`. Not set if it accepts
+  // every epoch that etcd has recorded, and no other.
+  std::optional<std::uint32_t> vote_mask;
+  // The last leader that this origin heard lets the two others elect a successor without etcd.
+  bool has_waiver = false;
+  // No leader has been active since this origin joined the input, so older input may be
+  // unpublished.
+  bool lacks_old_input = false;
 };
 
 // Client to origin: asks for data stripes of one chunk.

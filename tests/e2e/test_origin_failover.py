@@ -81,6 +81,15 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
     cluster.restart_member(leader)
     wait_for_playback(players, 2)
     wait_until(lambda: origins[0].get_metrics()["origin_etcd_failing"], "the report of lost etcd")
+
+    # A standby takes over without etcd, once the leader has noticed the outage.
+    leader = wait_for_leader(origins)
+    wait_until(lambda: all(origin.get_metrics()["origin_etcd_failing"] for origin in origins), "all reports")
+    wait_for_playback(players, 1)
+    cluster.kill_member(leader)
+    wait_for_playback(players, 2)
+    cluster.restart_member(leader)
+    wait_for_playback(players, 2)
     for player in players:
         player.stop()
     audit_origins(cluster)
@@ -90,7 +99,7 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
     # If etcd must elect a leader too, a failover can exceed 1 s, and players then log a `gap`.
     assert result["mid_epoch_gap_count"] <= count_excused_chunks()
     assert result["skipped_count"] == sum(map(assert_no_skips, players))
-    assert result["epoch_count"] >= 3
+    assert result["epoch_count"] >= 4
     assert all(0 < gap_ms <= MAX_GAP_MS for gap_ms in result["origin_gaps_ms"])
     assert_planted_faults_are_detected(stream_path, cluster.directory, players[0])
 

@@ -213,24 +213,25 @@ void log_planning_rates(const origin::OriginConfig& config) {
   }
 }
 
-void monitor_etcd(const etcd::EtcdOptions& options, posix::EventLoop& loop) {
+// Sets options.is_degraded.
+void monitor_etcd(etcd::EtcdOptions& options, posix::EventLoop& loop) {
   const auto monitor =
       options.endpoints.empty() ? nullptr : std::make_shared<etcd::EtcdMonitor>(options);
   loop.add_metric_source([monitor](MetricSink& sink) {
-    sink.add_metric("origin_etcd_failing",
-                    "1 while this origin cannot read etcd, and so cannot be elected.",
+    sink.add_metric("origin_etcd_failing", "1 while this origin cannot read or write etcd.",
                     monitor && monitor->is_failing() ? 1 : 0);
     sink.add_count("origin_etcd_members_failing",
                    "Members of etcd that do not answer this origin, or that lack a quorum.",
                    monitor ? monitor->count_failing() : 0);
   });
   if (!monitor) return;
+  options.is_degraded = [monitor] { return monitor->count_failing() > 0; };
   loop.add_periodic_task(2s, [monitor](TimePoint now) {
     if (!monitor->update_state(now)) return;
     if (monitor->count_failing() == 0) return spdlog::info("etcd answers again");
     if (!monitor->is_failing())
       return spdlog::warn("etcd has no spare member: {}", monitor->get_error());
-    spdlog::error("this origin cannot be elected: {}", monitor->get_error());
+    spdlog::error("this origin cannot be elected through etcd: {}", monitor->get_error());
   });
 }
 
@@ -271,10 +272,11 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   };
   const std::unique_ptr<Storage> storage =
       storage::create_file_storage(file.host.state_directory / "log", notify_completion);
+  etcd::EtcdOptions etcd_options = file.etcd;
+  monitor_etcd(etcd_options, loop);
   const std::unique_ptr<Election> election =
       file.etcd.endpoints.empty() ? nullptr
-                                  : etcd::create_etcd_election(file.etcd, notify_completion);
-  monitor_etcd(file.etcd, loop);
+                                  : etcd::create_etcd_election(etcd_options, notify_completion);
   file.config.write_log = write_origin_log;
   const std::unique_ptr<origin::Origin> origin = origin::create_origin(
       file.config, {.network = loop.get_network(), .storage = *storage, .election = election.get()},

@@ -209,6 +209,8 @@ class EtcdElection final : public Election {
     return has_result_ ? TimePoint{} : infinite_future;
   }
 
+  [[nodiscard]] bool is_degraded(TimePoint /*now*/) override { return options_.is_degraded(); }
+
  private:
   EtcdOptions options_;
   std::function<void()> notify_completion_;

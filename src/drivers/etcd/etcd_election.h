@@ -18,6 +18,7 @@ struct EtcdOptions {
   Duration request_timeout = 3s;            // For a whole campaign; covers an election within etcd.
   std::shared_ptr<TlsContext> tls_context;  // Null selects plain HTTP.
   bool probes_writes = false;  // A campaign that only reads also fails if etcd refuses writes.
+  std::function<bool()> is_degraded = [] { return false; };  // See Election.
 };
 
 // The worker thread calls `notify_completion` after each campaign. It must make the origin's thread

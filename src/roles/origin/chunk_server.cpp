@@ -292,6 +292,7 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
     status.stored_ranges =
         to_newest_ranges(log.get_durable_set() + log.get_published_set(), poll.range_cursor);
   }
+  if (poll.kind != OriginClientKind::origin) status.vote_mask.reset();
   if (poll.kind != OriginClientKind::edge) {
     // A start takes less of the message than two ranges.
     status.epoch_starts = log.list_epoch_starts(std::min(

@@ -1,11 +1,12 @@
 // Decides an origin's role: when it has recovered, when it campaigns, and when it is fenced.
 //
-// Safety never depends on a timeout here. The election makes epochs unique, and an origin that has
-// seen an epoch acknowledges nothing to the leader of an earlier one.
+// Safety never depends on a timeout here. The election and the votes make epochs unique, and an
+// origin that has seen an epoch acknowledges nothing to the leader of an earlier one.
 #pragma once
 
 #include <set>
 
+#include "roles/origin/epoch_votes.h"
 #include "roles/origin/origin.h"
 #include "transport/origin_client.h"
 
@@ -48,8 +49,13 @@ class Leadership {
 
   [[nodiscard]] OriginRole get_role() const { return role_; }
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
-  // True if the election has lost its data, so that get_epoch() may not be the newest.
-  [[nodiscard]] bool has_empty_register() const { return has_empty_register_; }
+  // True if the election has lost its data, or if a successor of `peer` needed no election, so that
+  // an epoch may be newer than get_epoch().
+  [[nodiscard]] bool may_lack_epoch(const OriginStatus& peer) const {
+    return has_empty_register_ || peer.has_waiver;
+  }
+  // True if this candidate has enough votes.
+  [[nodiscard]] bool has_won_epoch() const { return votes_.has_won_epoch(epoch_, is_recorded_); }
   // True if the peer has caught up, and has accepted this origin's epoch.
   [[nodiscard]] bool has_voted(const OriginStatus& peer) const;
   // True if this origin leads, and another one has the input of more tracks.
@@ -68,34 +74,51 @@ class Leadership {
   [[nodiscard]] OriginStatus get_status(TimePoint now) const;
 
  private:
+  struct Proposal {
+    Campaign campaign;
+    std::uint32_t reserved_count = 0;
+    TimePoint start_time;
+  };
+
   [[nodiscard]] bool holds_epoch() const { return role_ >= OriginRole::candidate; }
   [[nodiscard]] bool has_leader(TimePoint now) const;
+  [[nodiscard]] bool has_active_leader(TimePoint now) const;
+  [[nodiscard]] bool has_peer_with_older_input(TimePoint now) const;
   [[nodiscard]] Duration get_isolation_duration(TimePoint now) const;
-  void read_election(TimePoint now);
+  void start_campaign(const Proposal& proposal);
   void update_recovery(TimePoint now);
+  void recover_fence(TimePoint now);
   [[nodiscard]] bool is_awaiting_input(TimePoint now) const;
   [[nodiscard]] bool has_cleaner_input(TimePoint now, const OriginStatus& leader) const;
   // How long a cause to campaign must last before this origin does; nullopt if there is none.
   [[nodiscard]] std::optional<Duration> get_campaign_delay(TimePoint now) const;
   [[nodiscard]] std::size_t count_preferred_peers(TimePoint now) const;
   void consider_campaign(TimePoint now);
-  void handle_campaign_result(TimePoint now, const CampaignResult& result);
+  [[nodiscard]] Proposal make_proposal(TimePoint now) const;
+  [[nodiscard]] bool can_skip_election(TimePoint now);
+  void handle_campaign_result(TimePoint now, const Proposal& proposal,
+                              const CampaignResult& result);
+  void accept_proposal(TimePoint now, const Proposal& proposal, bool is_recorded);
   void start_candidacy(TimePoint now, std::uint32_t epoch, std::uint32_t remaining_epoch_count);
 
   const OriginConfig& config_;
   Election& election_;
   const std::vector<OriginLink>& peers_;
   TimePoint start_time_;
+  EpochVotes votes_;
   LocalHealth health_;
   OriginRole role_ = OriginRole::recovering;
   std::uint32_t epoch_ = 0;
-  std::uint32_t remaining_epoch_count_ = 0;    // Successors of epoch_ that this process owns.
-  bool has_free_successors_ = false;           // As in OriginStatus.
-  std::uint32_t proposed_reserved_count_ = 0;  // Of the current campaign.
+  std::uint32_t remaining_epoch_count_ = 0;  // Successors of epoch_ that this process owns.
+  bool has_free_successors_ = false;         // As in OriginStatus.
+  bool is_recorded_ = true;           // False if this origin took epoch_ without the election.
+  std::optional<Proposal> proposal_;  // Of the pending campaign.
+  bool has_read_register_ = false;
+  bool has_declined_epoch_ = false;
   bool has_recovered_fence_ = false;
   bool has_empty_register_ = false;
   bool has_joined_input_ = false;
-  bool is_campaigning_ = false;
+  bool lacks_old_input_ = true;  // As in OriginStatus.
   bool has_election_failed_ = false;
   std::optional<std::size_t> leader_link_index_;
   TimePoint leader_contact_time_ = infinite_past;

@@ -386,7 +386,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       }
     }
     const OriginStatus status = leadership_.get_status(now);
-    const std::tuple summary{status.role, status.epoch, status.has_leader};
+    const std::tuple summary{status.role, status.epoch, status.has_leader, status.vote_mask};
     if (std::exchange(announced_summary_, summary) != summary) {
       return server_.announce_status(now, Audience::origins);
     }
@@ -445,7 +445,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         std::ranges::any_of(peers_.get_links(), [&](const OriginLink& peer) {
           const OriginStatus& status = peer.status;
           const bool has_led = status.role == OriginRole::leader ||
-                               (status.ended_epoch == epoch && !leadership_.has_empty_register());
+                               (status.ended_epoch == epoch && !leadership_.may_lack_epoch(status));
           return peer.is_responsive(now) && status.epoch == epoch && has_led;
         });
     const bool is_new_cluster =
@@ -473,7 +473,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
                boost::icl::last(missing_set) <= log.get_published_sequence().value;
       });
     };
-    return !is_replicated() || std::ranges::any_of(peers_.get_links(), has_fenced);
+    return !is_replicated() ||
+           (leadership_.has_won_epoch() && std::ranges::any_of(peers_.get_links(), has_fenced));
   }
 
   void start_term(TimePoint now) {
@@ -721,7 +722,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   bool has_lost_disk_ = false;  // Otherwise, unverified_epoch_ is from another origin.
   bool has_served_edge_ = false;
   Generation catalog_generation_ = 0;
-  std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;
+  std::tuple<OriginRole, std::uint32_t, bool, std::optional<std::uint32_t>> announced_summary_;
   TimePoint now_;
   TimePoint tick_time_;
   TrackId poll_cursor_{UINT16_MAX};

@@ -1,9 +1,11 @@
 #include "testing/fakes/simulated_election.h"
 
+#include <algorithm>
+
 namespace fogrelay::fakes {
 
 void SimulatedElection::start_campaign(TimePoint now, Campaign campaign) {
-  if (!is_reachable_) {
+  if (!can_reach_etcd()) {
     result_ = {.error = "etcd request timed out"};
     result_time_ = now + etcd_.request_timeout;
     return;
@@ -19,8 +21,18 @@ std::optional<CampaignResult> SimulatedElection::poll_campaign_result(TimePoint 
   if (now < result_time_) return std::nullopt;
   result_time_ = infinite_future;
   // The campaign has taken effect, but a partition can still lose its reply.
-  if (!is_reachable_) return CampaignResult{.error = "etcd request timed out"};
+  if (!can_reach_etcd()) return CampaignResult{.error = "etcd request timed out"};
   return result_;
+}
+
+bool SimulatedElection::is_degraded(TimePoint now) {
+  if (can_reach_etcd()) {
+    outage_start_time_.reset();
+    return false;
+  }
+  // A restarted origin can have an earlier clock.
+  outage_start_time_ = std::min(now, outage_start_time_.value_or(now));
+  return now - *outage_start_time_ >= etcd_.detection_delay;
 }
 
 }  // namespace fogrelay::fakes

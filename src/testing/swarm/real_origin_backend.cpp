@@ -62,7 +62,10 @@ class RealOriginBackend final : public harness::OriginBackend, private Election 
       discard_newest_half(directory_);
   }
 
-  void set_etcd_reachable(bool is_reachable) override { is_etcd_reachable_ = is_reachable; }
+  void set_etcd_reachable(bool is_reachable) override {
+    is_etcd_reachable_ = is_reachable;
+    monitored_election_.set_reachable(is_reachable);
+  }
 
  private:
   void start_campaign(TimePoint now, Campaign campaign) override {
@@ -75,6 +78,9 @@ class RealOriginBackend final : public harness::OriginBackend, private Election 
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return current_election_->get_next_timeout();
   }
+  [[nodiscard]] bool is_degraded(TimePoint now) override {
+    return monitored_election_.is_degraded(now);
+  }
 
   fs::path directory_;
   std::vector<Address> etcd_endpoints_;
@@ -83,6 +89,7 @@ class RealOriginBackend final : public harness::OriginBackend, private Election 
   std::unique_ptr<Election> etcd_election_;
   fakes::SimulatedEtcd unused_etcd_;
   fakes::SimulatedElection unreachable_election_{unused_etcd_};
+  fakes::SimulatedElection monitored_election_{unused_etcd_};
   Election* current_election_ = nullptr;
   bool is_etcd_reachable_ = true;
 };

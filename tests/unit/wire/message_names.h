@@ -157,7 +157,7 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask, has_free_successors,
                        codec_headers, is_track_removed, damage_mask, checkpoints, head_id,
-                       durable_head_id))
+                       durable_head_id, vote_mask, has_waiver, lacks_old_input))
 BOOST_DESCRIBE_STRUCT(MatchId, (), (stream_id, serial))
 BOOST_DESCRIBE_ENUM(ChainKind, span, period, cue)
 BOOST_DESCRIBE_STRUCT(IndexRequest, (),

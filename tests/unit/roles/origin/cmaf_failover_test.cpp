@@ -362,6 +362,7 @@ TEST_F(CmafFailoverTest, InputOfALongFailoverIsStored) {
 }
 
 TEST_F(CmafFailoverTest, SuccessorStoresTheVideoThatTheLeaderHasLackedForLong) {
+  cluster.disable_elections_without_etcd();
   for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);
   downloads[0][0].delay = 1h;
   cluster.run_for(16s);
@@ -385,6 +386,7 @@ class CmafFirstTermTest : public CmafFailoverTest {
 };
 
 TEST_F(CmafFirstTermTest, InputFromBeforeTheFirstElectionIsPublished) {
+  cluster.disable_elections_without_etcd();
   for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(false);
   pull_source();
   cluster.run_for(2s);
@@ -396,6 +398,7 @@ TEST_F(CmafFirstTermTest, InputFromBeforeTheFirstElectionIsPublished) {
 }
 
 TEST_F(CmafFirstTermTest, InputFromLongBeforeTheFirstElectionIsStored) {
+  cluster.disable_elections_without_etcd();
   for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(false);
   pull_source();
   cluster.run_for(2s);
@@ -412,6 +415,7 @@ class CmafLateInputTest : public CmafFailoverTest, public testing::WithParamInte
   void SetUp() override {}
 
   void set_election_reachable(bool is_reachable) {
+    cluster.disable_elections_without_etcd();
     for (const std::size_t index : {0, 1, 2})
       cluster.get_host(index).election.set_reachable(is_reachable);
   }

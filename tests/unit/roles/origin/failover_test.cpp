@@ -259,7 +259,8 @@ void inject_fault(TestCluster& cluster, std::size_t index, Duration duration, bo
 }
 
 // Rounds of one to three overlapping faults, on a network that loses and reorders packets.
-void run_fault_schedule(std::uint64_t seed, const std::vector<TrackConfig>& other_tracks = {}) {
+void run_fault_schedule(std::uint64_t seed, const std::vector<TrackConfig>& other_tracks = {},
+                        bool is_etcd_down = false) {
   TestCluster cluster{{.seed = seed,
                        .origin_count = origin_count,
                        .input_rate = Bitrate::from_mbps(2),
@@ -272,6 +273,10 @@ void run_fault_schedule(std::uint64_t seed, const std::vector<TrackConfig>& othe
   cluster.jitter = draw_duration(0.004);
   cluster.loss_probability = to_seconds(draw_duration(0.03));
   cluster.run_for(3s);
+  if (is_etcd_down) {
+    cluster.etcd.is_down = true;
+    cluster.run_for(draw_duration(12));
+  }
   for (int round = 0; round < 3 && !testing::Test::HasFailure(); ++round) {
     const std::size_t leader_index = cluster.get_leader_index();
     const std::size_t fault_count = 1 + cluster.random.generate_integer() % origin_count;
@@ -282,6 +287,7 @@ void run_fault_schedule(std::uint64_t seed, const std::vector<TrackConfig>& othe
                    fault == disk_loss_index);
       cluster.run_for(draw_duration(1));
     }
+    if (is_etcd_down) cluster.etcd.is_down = cluster.random.generate_fraction() < 0.7;
     cluster.run_for(7s);
     EXPECT_LT(cluster.now - cluster.get_published_chunks().back()->input_time, 1300ms);
     cluster.expect_complete_edge(1, cluster.now - 3s);
@@ -308,6 +314,10 @@ TEST_P(RandomFaultTest, KeepsEveryPublishedChunkOnOneChain) { run_fault_schedule
 TEST_P(RandomFaultTest, KeepsEveryTrackOnOneChain) {
   run_fault_schedule(GetParam(),
                      {{{1}, {Bitrate::from_mbps(0.4)}}, {{256}, {Bitrate::from_mbps(1)}, "other"}});
+}
+
+TEST_P(RandomFaultTest, KeepsOneChainThroughOutagesOfEtcd) {
+  run_fault_schedule(GetParam(), {}, true);
 }
 
 // 94: the new leader learns of a published chunk only after its activation.

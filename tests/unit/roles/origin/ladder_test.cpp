@@ -142,6 +142,7 @@ TEST_F(OriginLadderTest, NewLeaderKeepsARenditionWhoseInputItHasJustRegained) {
 }
 
 TEST_F(OriginLadderTest, RenditionLeavesTheCatalogIfTheTakeoverFails) {
+  cluster.disable_elections_without_etcd();
   for (std::size_t index = 0; index < 3; ++index)
     cluster.get_host(index).election.set_reachable(false);
   cluster.tracks[top_id].origins_without_input = {cluster.get_leader_index()};

@@ -1,5 +1,5 @@
-// An election also gives its winner the next epochs, with which it resumes while etcd is down.
-#include <gtest/gtest-spi.h>
+// An election also gives its winner the next epochs, with which it resumes while etcd is down and
+// the votes do not suffice.
 #include <gtest/gtest.h>
 
 #include "roles/origin/leadership.h"
@@ -13,6 +13,7 @@ class ReservedEpochTest : public testing::Test {
   void SetUp() override {
     cluster_.run_for(4s);
     ASSERT_EQ(cluster_.get_leader_index(), 0U);
+    cluster_.disable_elections_without_etcd();
     set_etcd_reachable(false);
   }
 
@@ -109,13 +110,6 @@ TEST_F(ReservedEpochTest, EpochAheadOfTheWallClockReservesNoSuccessor) {
   set_etcd_reachable(false);
   drop_stripes(5s);
   EXPECT_EQ(leader_.get_metric("origin_epoch"), epoch);
-}
-
-// journal/bugs/leader-without-reserved-epoch-needs-etcd.md
-TEST_F(ReservedEpochTest, OpenBugLeaderResumesWithoutEtcdAfterALongReplicationFault) {
-  drop_stripes(40s);
-  cluster_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leader_.origin->is_active()), "is_active");
 }
 
 }  // namespace

@@ -134,6 +134,12 @@ class TestCluster final : public OriginObserver {
   LogCopy read_log(std::size_t origin_index, TrackId track_id = {},
                    bool accepts_incomplete_log = false);
   void set_isolated(std::size_t index, bool is_isolated);
+  // An origin that cannot reach etcd then never asks for votes: its campaigns fail before they are
+  // overdue, and its monitor reports nothing.
+  void disable_elections_without_etcd() {
+    etcd.request_timeout = 490ms;
+    etcd.detection_delay = 1h;
+  }
   void transmit_datagram(std::size_t source_index, const Address& destination, Bytes datagram);
 
   [[nodiscard]] TestHost& get_host(std::size_t index) { return *hosts_.at(index); }
