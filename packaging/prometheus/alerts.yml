@@ -157,7 +157,7 @@ groups:
         for: 15s
         labels: { severity: warning }
         annotations:
-          summary: This origin cannot read etcd, so it cannot take over.
+          summary: This origin cannot read etcd, so a takeover can fail.
       - alert: FogrelayEtcdMemberFailing
         expr: fogrelay_origin_etcd_members_failing > 0 and fogrelay_origin_etcd_failing == 0
         for: 15s

@@ -288,7 +288,7 @@ class ProblemFinder {
     add_server_problem({"Storage fails", "Log writes fail or stall.", lacks_storage,
                         has_quorum ? warning : critical});
     add_server_problem(
-        {"No access to etcd", "Failover needs etcd.", has_value("origin_etcd_failing", 1)});
+        {"No access to etcd", "A failover can fail.", has_value("origin_etcd_failing", 1)});
     add_server_problem({"Failing etcd members are seen",
                         "Failover may not survive another failure. If an origin was replaced, "
                         "restart the others, one at a time.",
