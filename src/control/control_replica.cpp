@@ -291,11 +291,16 @@ void ControlReplica::update_peers() {
   }
   const ClusterInfo& cluster = is_newer ? *update : *server.cluster;
   site_list_version_ = cluster.site_list_version;
+  if (config_.name.role == Role::origin)
+    announced_sites_ = update ? describe_announced_sites(*update) : config_.first_sites;
   site_ids_.clear();
   for (const Site& site : cluster.sites) {
     site_ids_.insert(site.id);
     for (const Role role : {Role::edge, Role::scheduler}) {
-      if (config_.name == ServerName{role, site.id}) continue;
+      if (config_.name == ServerName{role, site.id}) {
+        address_digest_ = hash_site_addresses(site);
+        continue;
+      }
       const SiteService service = role == Role::edge ? SiteService::edge : SiteService::scheduler;
       peers.push_back(
           {.locate = [site, service,
@@ -316,7 +321,7 @@ void ControlReplica::update_gate() {
   // than a new origin. At a first deployment, no server has controls, so sites that are off must
   // not block the others.
   gossip_.set_replacement(is_new_origin_ && (config_.is_redeployed ||
-                                             site_list_version_ > config_.first_site_list_version ||
+                                             site_list_version_ > config_.first_sites.version ||
                                              !controls_->state.versions.empty()));
   if (std::exchange(is_catching_up_, gossip_.is_catching_up()) != gossip_.is_catching_up()) {
     catch_up_start_time_ = now_;

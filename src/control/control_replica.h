@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "base/node_proxy.h"
+#include "control/announced_sites.h"
 #include "control/control_storage.h"
 #include "control/signed_controls.h"
 #include "transport/gossip.h"
@@ -34,9 +35,9 @@ enum class ReplicaLogLevel : std::uint8_t { info, warning, error };
 struct ReplicaConfig {
   ServerConfig server;  // The replica updates the match state that this shares with the role.
   ServerName name;
-  std::vector<Address> origins;               // Without this server.
-  std::uint32_t first_site_list_version = 0;  // Of the first deployment.
-  bool is_redeployed = false;                 // A later deployment has written this server's files.
+  std::vector<Address> origins;  // Without this server.
+  AnnouncedSites first_sites;    // Of the first deployment.
+  bool is_redeployed = false;    // A later deployment has written this server's files.
   // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
   // rejects the site list.
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
@@ -107,6 +108,10 @@ class ControlReplica final : public NodeProxy {
   }
   [[nodiscard]] std::uint32_t get_site_list_version() const { return site_list_version_; }
   [[nodiscard]] const std::set<std::uint32_t>& get_site_ids() const { return site_ids_; }
+  // Empty unless this server is an origin.
+  [[nodiscard]] const AnnouncedSites& get_announced_sites() const { return announced_sites_; }
+  // Of this server's site in the list of get_site_list_version.
+  [[nodiscard]] std::optional<std::uint32_t> get_address_digest() const { return address_digest_; }
   // collect_metrics has only the role's metrics.
   void collect_replica_metrics(MetricSink& sink) const;
 
@@ -145,6 +150,8 @@ class ControlReplica final : public NodeProxy {
   std::deque<Update> updates_;  // The first one's task is running.
   std::uint32_t site_list_version_ = 0;
   std::set<std::uint32_t> site_ids_;
+  AnnouncedSites announced_sites_;
+  std::optional<std::uint32_t> address_digest_;
   bool is_new_origin_ = false;
   bool is_catching_up_ = true;
   TimePoint catch_up_start_time_ = now_;  // Valid while is_catching_up_.

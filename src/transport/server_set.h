@@ -70,10 +70,17 @@ class ServerSet : std::vector<Server> {
   void close_channels() {
     for (Server& server : *this) server.close_channel();
   }
-  // Makes the first usable server current, if there is one. Returns the result of find_usable.
+  // Makes the first usable server current, if there is one. Otherwise, a server that answers
+  // replaces a silent one. Returns the result of find_usable.
   std::size_t select_current(TimePoint now, const auto&... arguments) {
     const std::size_t index = find_usable(0, now, arguments...);
-    if (index < size()) current_index_ = index;
+    if (index < size()) {
+      current_index_ = index;
+    } else if (!empty() && get_current().is_silent(now)) {
+      const auto answering =
+          std::ranges::find_if(*this, [&](const Server& server) { return !server.is_silent(now); });
+      if (answering != end()) current_index_ = get_index(*answering);
+    }
     return index;
   }
 

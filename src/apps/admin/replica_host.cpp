@@ -32,6 +32,8 @@ void ReplicaHost::extend_status(TimePoint now, ServerStatus& status) const {
   }
   status.site_list_version = replica_.get_site_list_version();
   status.site_ids = replica_.get_site_ids();
+  status.announced_sites = replica_.get_announced_sites();
+  status.address_digest = replica_.get_address_digest();
 }
 
 SharedControls ReplicaHost::get_controls() const {

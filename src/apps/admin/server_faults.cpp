@@ -89,6 +89,14 @@ Controls get_comparable_controls(const ServerStatus& status) {
   return controls;
 }
 
+// A server with an older list than the announced one has yet to learn its new addresses.
+bool is_announced(const AnnouncedSites& sites, const ServerReply& reply) {
+  const auto entry = sites.address_digests.find(reply.endpoint.name.id);
+  return entry != sites.address_digests.end() &&
+         (!reply.status || reply.status->site_list_version <= sites.version ||
+          reply.status->address_digest.value_or(entry->second) == entry->second);
+}
+
 }  // namespace
 
 std::vector<ServerFault> list_server_faults(const std::vector<ServerReply>& replies) {
@@ -128,18 +136,26 @@ std::vector<ServerFault> list_server_faults(const std::vector<ServerReply>& repl
 
 std::set<std::uint32_t> find_unannounced_sites(const std::vector<ServerReply>& replies) {
   // A server that is catching up may only lack the announcement itself.
+  // Without an origin that knows the announced list, the oldest list in use is an upper bound.
   const ServerStatus* oldest = nullptr;
+  const AnnouncedSites* announced = nullptr;
   for (const auto& [endpoint, status, error] : replies) {
     if (!status || status->site_ids.empty() || status->get_metric("controls_catching_up") > 0)
       continue;
     if (oldest == nullptr || status->site_list_version < oldest->site_list_version)
       oldest = &*status;
+    if (const AnnouncedSites& sites = status->announced_sites;
+        !sites.address_digests.empty() &&
+        (announced == nullptr || sites.version > announced->version))
+      announced = &sites;
   }
   std::set<std::uint32_t> site_ids;
   for (const ServerReply& reply : replies) {
     const auto [role, id] = reply.endpoint.name;
-    const bool is_of_site = role == Role::edge || role == Role::scheduler;
-    if (is_of_site && oldest != nullptr && !oldest->site_ids.contains(id)) site_ids.insert(id);
+    if (role != Role::edge && role != Role::scheduler) continue;
+    const bool is_known = announced != nullptr ? is_announced(*announced, reply)
+                                               : oldest == nullptr || oldest->site_ids.contains(id);
+    if (!is_known) site_ids.insert(id);
   }
   return site_ids;
 }

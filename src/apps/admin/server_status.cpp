@@ -128,6 +128,9 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
   if (!status.site_ids.empty()) {
     json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
   }
+  if (status.address_digest) json["address_digest"] = *status.address_digest;
+  if (const auto& [version, digests] = status.announced_sites; !digests.empty())
+    json["announced_sites"] = {{"version", version}, {"address_digests", digests}};
   for (const auto& [name, match] : status.committed_matches.list_matches())
     json["committed_match_serials"][name] = match.serial;
   for (const ViewerGroupStatus& group : status.viewer_groups) {
@@ -182,6 +185,12 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
   if (json.contains("site_list")) {
     json["site_list"].at("version").get_to(status.site_list_version);
     json["site_list"].at("ids").get_to(status.site_ids);
+  }
+  if (json.contains("address_digest"))
+    status.address_digest = json["address_digest"].get<std::uint32_t>();
+  if (json.contains("announced_sites")) {
+    json["announced_sites"].at("version").get_to(status.announced_sites.version);
+    json["announced_sites"].at("address_digests").get_to(status.announced_sites.address_digests);
   }
   for (const nlohmann::json& track : json.value("tracks", nlohmann::json::array())) {
     status.tracks.push_back({track.at("id"), make_printable(track.at("stream").get<std::string>()),

@@ -9,6 +9,7 @@
 #include "base/node.h"
 #include "base/settings.h"
 #include "base/stream/encoder_status.h"
+#include "control/announced_sites.h"
 #include "control/controls.h"
 
 namespace fogrelay::admin {
@@ -93,7 +94,9 @@ struct ServerStatus {
   std::set<std::uint32_t> recent_control_digests;
   Settings settings;  // Of an edge, without the overflow URL, which may hold a secret.
   std::uint32_t site_list_version = 0;
-  std::set<std::uint32_t> site_ids;  // Of that list.
+  std::set<std::uint32_t> site_ids;             // Of that list.
+  std::optional<std::uint32_t> address_digest;  // Of this server's site in that list.
+  AnnouncedSites announced_sites;               // From an origin.
   std::vector<ViewerGroupStatus> viewer_groups;
   std::optional<RecordCoverage> record_coverage;  // Of an edge.
   // In the stream index of an origin or an edge. Controls::matches has the requests.

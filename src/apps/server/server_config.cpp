@@ -82,12 +82,11 @@ ServerHostOptions read_host_options(const config_file::ConfigTable& table,
 }
 
 // The first `deploy` of a cluster leaves a copy of its cluster file on each origin.
-std::uint32_t read_first_site_list_version(const config_file::ConfigTable& table) {
+AnnouncedSites read_first_sites(const config_file::ConfigTable& table) {
   const std::filesystem::path path = table.get_directory() / "first-cluster.toml";
-  if (!std::filesystem::exists(path)) return 0;
-  return static_cast<std::uint32_t>(config_file::ConfigTable::read_file(path)
-                                        .find_integer("site_list_version", 0, UINT32_MAX)
-                                        .value_or(0));
+  if (!std::filesystem::exists(path)) return {};
+  return describe_announced_sites(
+      config::read_fetched_cluster_info(config_file::ConfigTable::read_file(path)));
 }
 
 // A service with a host name or several addresses listens on every address of both families.
@@ -249,7 +248,7 @@ OriginFile read_origin_config(const config_file::ConfigTable& table,
   const bool has_name = !parse_address(table.get_strings("origins")[config.origin_index]);
   file.host = read_host_options(table, has_name ? Address{.port = own_address.port} : own_address);
   config.resolve_address = posix::create_address_resolver(file.host.loop_options.bind_address);
-  file.host.first_site_list_version = read_first_site_list_version(table);
+  file.host.first_sites = read_first_sites(table);
   file.host.loop_options.keeps_send_order = true;
   file.host.loop_options.send_thread_count =
       static_cast<std::size_t>(table.find_integer("fan_out_thread_count", 0, 64)

@@ -7,6 +7,7 @@
 #include "apps/server/key_watcher.h"
 #include "apps/server/login_keys.h"
 #include "apps/sessions/session_store.h"
+#include "control/announced_sites.h"
 #include "drivers/config_file/config_table.h"
 #include "drivers/etcd/etcd_election.h"
 #include "drivers/posix/event_loop.h"
@@ -25,7 +26,7 @@ struct ServerHostOptions {
   std::filesystem::path state_directory;
   std::filesystem::path operators_path;
   std::vector<std::string> replaced_secrets;  // From config::parse_replaced_secrets.
-  std::uint32_t first_site_list_version = 0;  // Of the first deployment. Only origins read it.
+  AnnouncedSites first_sites;                 // Of the first deployment. Only origins read it.
   bool is_redeployed = false;  // `deploy` has run on a cluster that it had deployed before.
 };
 

@@ -130,7 +130,7 @@ class ServerHost {
         {.server = config,
          .name = name_,
          .origins = std::move(other_origins),
-         .first_site_list_version = options_.first_site_list_version,
+         .first_sites = options_.first_sites,
          .is_redeployed = options_.is_redeployed,
          .apply_controls = target.apply_controls,
          .get_committed_matches = target.get_committed_matches,

@@ -46,6 +46,15 @@ TEST_F(ServerSetTest, KeepsTheCurrentServerIfNoneIsUsable) {
   EXPECT_EQ(servers.get_current_index(), 2);
 }
 
+TEST_F(ServerSetTest, ReturnsFromASilentServerToAnUnavailableOne) {
+  servers[0].set_unavailable(true);
+  EXPECT_EQ(servers.select_current(now), 1);
+  make_silent(servers[1]);
+  make_silent(servers[2]);
+  EXPECT_EQ(servers.select_current(now), servers.size());
+  EXPECT_EQ(servers.get_current_index(), 0);
+}
+
 TEST_F(ServerSetTest, PrefersAUsableAlternative) {
   servers[0].set_unavailable(true);
   EXPECT_EQ(servers.find_alternative(now, 2), 1);

@@ -35,7 +35,8 @@ void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_r
     survey.lowered_rate += track.get_stream_rate();
     return add_to_list(survey.lowered, entitled_index);
   }
-  survey.returning_count += session.track->mean_rate < entitled_track.mean_rate ? 1 : 0;
+  if (session.next_track != nullptr && session.track->mean_rate < entitled_track.mean_rate)
+    ++survey.returning_count;
   survey.revocable_rate +=
       clamp_to_positive(track.get_stream_rate() - entitled_track.get_stream_rate());
   if (session.is_settling(now) || now - session.decline_time < decline_duration) return;

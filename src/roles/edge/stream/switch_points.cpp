@@ -6,11 +6,16 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_point_count = 32;
+constexpr Duration min_gap_duration = 2s;
+// Renditions with keyframes every 2 and 3 s have a common one every second interval.
+constexpr int max_unaligned_interval_count = 3;
 
 }  // namespace
 
 void SwitchPoints::add_chunk(const ChunkHeader& header, TimePoint origin_time) {
   if (header.sequence > latest_sequence_) {
+    if (header.is_discontinuity || latest_origin_time_ < origin_time - min_gap_duration)
+      resume_time_ = origin_time;
     latest_sequence_ = header.sequence;
     latest_origin_time_ = origin_time;
   }
@@ -18,6 +23,8 @@ void SwitchPoints::add_chunk(const ChunkHeader& header, TimePoint origin_time) {
   const bool has_ids = !points_.empty() && points_.back().id &&
                        points_.back().sequence.get_epoch() == header.sequence.get_epoch();
   if (!header.switch_point && (has_ids || !header.random_access_offset)) return;
+  if (!points_.empty() && points_.back().origin_time >= resume_time_)
+    max_interval_ = std::max(max_interval_, origin_time - points_.back().origin_time);
   points_.insert(std::ranges::upper_bound(points_, header.sequence, {}, &Point::sequence),
                  {header.switch_point, header.sequence, origin_time, header.is_discontinuity});
   if (points_.size() > max_point_count) points_.pop_front();
@@ -36,6 +43,18 @@ std::optional<SwitchPosition> SwitchPoints::find_common_point(const SwitchPoints
     }
   }
   return std::nullopt;
+}
+
+bool SwitchPoints::is_aligned_with(const SwitchPoints& target) const {
+  const auto point = std::find_if(points_.rbegin(), points_.rend(), [&](const Point& candidate) {
+    return !candidate.is_discontinuity &&
+           target.find_partner(candidate, Duration::max()) != nullptr;
+  });
+  if (point == points_.rend()) return false;
+  const Duration interval = std::max(max_interval_, target.max_interval_);
+  return interval == 0us || std::min(latest_origin_time_, target.latest_origin_time_) <=
+                                std::max({point->origin_time, resume_time_, target.resume_time_}) +
+                                    max_unaligned_interval_count * interval;
 }
 
 std::optional<SwitchPosition> SwitchPoints::find_successor(const SwitchPoints& target,

@@ -25,6 +25,9 @@ class SwitchPoints {
   [[nodiscard]] std::optional<SwitchPosition> find_common_point(
       const SwitchPoints& target, SequenceNumber first_sequence, TimePoint min_origin_time,
       Duration max_skew = Duration::max()) const;
+  // True if the tracks have a common switch point, and have not both run for several keyframe
+  // intervals since the last one.
+  [[nodiscard]] bool is_aligned_with(const SwitchPoints& target) const;
   // For a track that has stopped: its end, and the first such keyframe of `target` after it.
   [[nodiscard]] std::optional<SwitchPosition> find_successor(
       const SwitchPoints& target, TimePoint min_origin_time,
@@ -44,6 +47,8 @@ class SwitchPoints {
   std::deque<Point> points_;  // By sequence number.
   SequenceNumber latest_sequence_;
   TimePoint latest_origin_time_ = infinite_past;
+  TimePoint resume_time_ = infinite_past;  // The origin time of the first chunk after the last gap.
+  Duration max_interval_{};                // Between two switch points without a gap.
 };
 
 }  // namespace fogrelay::edge

@@ -189,12 +189,22 @@ bool TransportSelector::are_edges_silent(TimePoint now) const {
          std::ranges::none_of(edges_, &EdgeConnection::is_denied);
 }
 
+// A firewall that classifies flows by their first packets lets the handshake pass.
+bool TransportSelector::is_join_unanswered(TimePoint now) const {
+  return !client_.get_lease().is_active() && !network_.has_socket_per_peer() &&
+         now - edge_answer_time_ > udp_silence_timeout &&
+         std::ranges::any_of(edges_, &EdgeConnection::has_missed_response) &&
+         std::ranges::all_of(edges_, [](const EdgeConnection& edge) {
+           return edge.is_awaiting_response() || !edge.has_keys();
+         });
+}
+
 // Stripes may still arrive while only the uplink is blocked.
 bool TransportSelector::is_udp_silent(TimePoint now) const {
   const bool is_stream_silent = now - receive_time_ > stream_silence_timeout;
   // A browser may only be reconnecting to edges that have restarted.
   if (network_.has_socket_per_peer() && !is_stream_silent) return false;
-  return are_edges_silent(now) ||
+  return are_edges_silent(now) || is_join_unanswered(now) ||
          (is_stream_silent && client_.get_lease().is_active() &&
           !client_.get_planner().is_starved() && edges_.front().is_silent(now));
 }

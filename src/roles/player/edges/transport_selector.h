@@ -48,6 +48,7 @@ class TransportSelector {
   [[nodiscard]] bool awaits_webrtc(TimePoint now) const;
   void send_tcp_hellos(TimePoint now);
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
+  [[nodiscard]] bool is_join_unanswered(TimePoint now) const;
   [[nodiscard]] bool is_udp_silent(TimePoint now) const;
   [[nodiscard]] bool is_playback_impaired(TimePoint now) const;
   [[nodiscard]] Duration get_stall_timeout() const;

@@ -402,6 +402,22 @@ TEST_F(KickoffTest, FailsWithAnUnannouncedSite) {
   expect_problem("The site is not announced at edge 0", ProblemSeverity::warning);
 }
 
+TEST_F(KickoffTest, FailsWithASiteThatEveryServerButNoHomeKnows) {
+  for (ServerReply& reply : replies) {
+    reply.status->site_list_version = 2;
+    reply.status->address_digest = 100 + reply.endpoint.name.id;
+    for (std::uint32_t id = 0; id < site_count; ++id) reply.status->site_ids.insert(id);
+  }
+  AnnouncedSites& sites = get_reply(Role::origin, 0).status->announced_sites;
+  sites.version = 1;
+  for (std::uint32_t id = 1; id < site_count; ++id) sites.address_digests[id] = 100 + id;
+  expect_problem("The site is not announced at edge 0", ProblemSeverity::warning);
+  sites.address_digests[0] = 99;  // The site has moved.
+  expect_problem("The site is not announced at edge 0", ProblemSeverity::warning);
+  sites.address_digests[0] = 100;
+  EXPECT_THAT(list_failures(), IsEmpty());
+}
+
 TEST_F(KickoffTest, RolloutNeedsACdnAndCapacityForItsShare) {
   constexpr std::uint32_t viewer_count = 10'000;
   EXPECT_THAT(list_failures(viewer_count), ElementsAre(testing::HasSubstr("expected viewers")));

@@ -31,6 +31,18 @@ TEST(SwitchPointsTest, FindsTheFirstRecentKeyframeOfBothTracks) {
   EXPECT_EQ(high.find_common_point(low, make_sequence(41), {}), std::nullopt);
 }
 
+TEST(SwitchPointsTest, TrackThatReturnsWithOtherKeyframesIsUnalignedAfterThreeIntervals) {
+  SwitchPoints high = make_points({1, 2}, 10);
+  const SwitchPoints low = make_points({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}, 4);
+  EXPECT_TRUE(low.is_aligned_with(high));
+  for (const std::uint32_t second : {7, 8, 9, 10, 11}) {
+    high.add_chunk({.sequence = make_sequence(second * 10)}, TimePoint{second * 1s});
+    EXPECT_EQ(low.is_aligned_with(high), second <= 10) << second;
+  }
+  high.add_chunk({.sequence = make_sequence(120), .switch_point = 12}, TimePoint{12s});
+  EXPECT_TRUE(low.is_aligned_with(high));
+}
+
 TEST(SwitchPointsTest, SuccessorOfAStoppedTrackRepeatsNoMomentOfASlowerEncoder) {
   const SwitchPoints stopped = make_points({1, 2}, 10);
   EXPECT_EQ(stopped.find_successor(make_points({1, 2}, 4, 300ms), {}), std::nullopt);

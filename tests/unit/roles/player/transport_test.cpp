@@ -70,6 +70,24 @@ TEST_P(PathMtuTest, UsesTcpWithoutASkipForAsLongAsTheFaultLasts) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PathMtuTest, testing::Values(0, 576, 1280, 1380));
 
+class BlockedHandshakeTest : public testing::TestWithParam<int> {};
+
+TEST_P(BlockedHandshakeTest, PlayerUsesTcpWithin3SecondsIfUdpStopsAfterItsFirstDatagrams) {
+  SmallCluster cluster{{}, 100, 60};
+  cluster.run_for(2s);
+  TestNode& player = cluster.add_player();
+  int udp_count = 0;
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (source.transport != Transport::udp) return true;
+    return !is_stripe_packet(datagram) && ++udp_count <= GetParam();
+  };
+  cluster.run_for(3s);
+  EXPECT_GT(player.played_count, 0);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::servers_unreachable));
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, BlockedHandshakeTest, testing::Values(1, 2, 3));
+
 TEST(EdgePathMtuTest, PlayerWithSomeFogStripesUsesTcpIfAllEdgesLoseLargePackets) {
   SmallCluster cluster{{}, 100, 1, 4};
   TestNode& player = cluster.add_player();
