@@ -39,6 +39,8 @@ list(FILTER player_sources EXCLUDE REGEX
 file(GLOB module_sources CONFIGURE_DEPENDS ${runtime_directory}/*.cpp
      ${source_directory}/apps/wasm_player/*.cpp ${source_directory}/media/cmaf_gateway/gateway.cpp
      ${source_directory}/media/cmaf_gateway/object_*.cpp
+     ${source_directory}/media/cmaf_gateway/subscription_policy.cpp
+     ${source_directory}/media/cmaf_gateway/url_rewrite.cpp
      ${source_directory}/drivers/http/http_message.cpp)
 list(APPEND player_sources ${module_sources} ${source_directory}/media/playback/frame_source.cpp
      ${source_directory}/media/playback/viewer_messages.cpp)

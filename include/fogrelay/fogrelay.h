@@ -88,8 +88,9 @@ typedef struct fogrelay_options {
   const char* cluster_json; /* The content of /cluster.json on the operator's web server. */
   const char* token;        /* The viewer token. */
   const char* stream_name;  /* NULL selects the cluster's first stream. */
-  /* "https://HOST[:PORT]" of a CMAF stream's CDN. A request for an object that the player lacks is
-   * redirected there. With NULL, it gets status 404. */
+  /* The URL of a CMAF stream's manifest on its CDN. A request for an object that the player lacks
+   * is redirected to that host. With NULL, it gets status 404. With only "https://HOST[:PORT]",
+   * fogrelay_get_url() cannot lead to the CDN before the first admission. */
   const char* cdn_url;
   uint32_t max_bitrate_kbps; /* As in fogrelay_set_max_bitrate(). */
   int is_edge_only;          /* If not 0, no fog node learns the viewer's address. */

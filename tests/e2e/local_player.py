@@ -3,12 +3,14 @@
 import contextlib
 import functools
 import re
+import shutil
 import urllib.parse
 import urllib.request
+from pathlib import Path
 
 from cluster import wait_for_log
 from host_stalls import count_excused_chunks
-from processes import run_command, wait_until
+from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 
 FRAME_HASH_OPTIONS = "-map 0:v:0 -fps_mode passthrough -f framemd5 -".split()
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -41,6 +43,15 @@ def write_player_files(cluster, namespace=None):
         json_path.write_bytes(HTTP_OPENER.open(url, timeout=30).read())
     token_path.write_text(cluster.issue_token("viewer", "--subject", name))
     return json_path, token_path
+
+
+def install_node_example(directory: Path) -> Path:
+    """Returns the path of the example, with the npm package installed beside it."""
+    package_directory = directory / "node_modules/fogrelay-player"
+    package_directory.mkdir(parents=True)
+    package_path = max(BUILD_DIRECTORY.glob("fogrelay-player-*.tgz"))
+    run_command("tar", "-xf", package_path, "--strip-components=1", "-C", package_directory)
+    return Path(shutil.copy(REPOSITORY / "examples/node/serve_stream.js", directory))
 
 
 class ExamplePlayer:
@@ -88,8 +99,8 @@ class ExamplePlayer:
 class LocalPlayer(ExamplePlayer):
     """`command` runs serve_stream."""
 
-    def __init__(self, cluster, command, *arguments, home=None):
-        super().__init__(cluster, command, *arguments, home=home)
+    def __init__(self, cluster, command, *arguments, **options):
+        super().__init__(cluster, command, *arguments, **options)
         wait_for_log(self.process, "url: ", timeout_s=120)
         self.url = re.search(r"url: (\S+)", self.process.log_path.read_text())[1]
         self.base_url = self.url.rpartition("/")[0]

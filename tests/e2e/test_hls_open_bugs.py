@@ -11,9 +11,6 @@ from processes import wait_until
 from test_packager import send_viewers_to_cache
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 500".split()
-# No test requests this URL, since fetch_url follows no redirect.
-CDN_SETTINGS = {"settings.cdn_playlist_url": "http://127.0.0.1:9/live.m3u8"}
-REDIRECT_TIMEOUT_S = 12  # A player detects a silence or unreachable edges within about 3 s.
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBugError, reason="redirected-hls-client-stays-on-cdn.md")
@@ -34,32 +31,3 @@ def test_redirected_client_leaves_the_cdn_after_the_admission(start_cluster):
     assert ffmpeg.poll() is None
     if log_path.stat().st_size > log_size:
         raise OpenBugError("FFmpeg still sends requests to the CDN")
-
-
-def expect_redirect(player) -> None:
-    """Polls the multivariant playlist, since a client that polls stream.m3u8 gets no redirect."""
-    deadline = time.monotonic() + REDIRECT_TIMEOUT_S
-    while (status := fetch_url(player.url + "hls/index.m3u8").status) != 307:
-        if time.monotonic() > deadline:
-            raise OpenBugError(f"status {status} instead of 307 after {REDIRECT_TIMEOUT_S} s")
-        time.sleep(0.5)
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="edge-outage-in-break-disables-cdn.md")
-def test_client_is_redirected_if_the_edges_fail_between_matches(start_cluster) -> None:
-    cluster = start_cluster(*CLUSTER_OPTIONS)
-    player = start_http_player(cluster, **CDN_SETTINGS)
-    wait_until(lambda: b"#EXTINF" in fetch_url(player.url + "stream.m3u8").body, "a segment")
-    Operator(cluster).send_control("end-match")
-    wait_until(lambda: player.read_events("ended"), "the match's end")
-    cluster.kill_member(cluster.get_members("edge")[0])
-    expect_redirect(player)
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="origin-outage-uses-no-cdn.md")
-def test_client_is_redirected_while_the_origins_are_down(start_cluster) -> None:
-    cluster = start_cluster(*CLUSTER_OPTIONS)
-    player = start_http_player(cluster, **CDN_SETTINGS)
-    wait_until(lambda: b"#EXTINF" in fetch_url(player.url + "stream.m3u8").body, "a segment")
-    cluster.kill_member(cluster.get_members("origin")[0])
-    expect_redirect(player)

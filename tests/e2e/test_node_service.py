@@ -1,12 +1,17 @@
 """The npm package's player for Node.js. `make test-devices` also runs it in Node.js 8."""
 
-import shutil
 import urllib.error
 
 import pytest
-from local_player import HTTP_OPENER, LocalPlayer, assert_source_frames, write_player_files
+from local_player import (
+    HTTP_OPENER,
+    LocalPlayer,
+    assert_source_frames,
+    install_node_example,
+    write_player_files,
+)
 from nat_types import add_nat_home, start_reachable_fog_nodes
-from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
+from processes import BUILD_DIRECTORY, run_command, wait_until
 from web_viewer import kill_busiest_nodes, send_control
 
 NODE_8 = BUILD_DIRECTORY / "devices/node-8/bin/node"
@@ -14,15 +19,7 @@ NODE_8 = BUILD_DIRECTORY / "devices/node-8/bin/node"
 
 @pytest.fixture(params=["node", pytest.param(NODE_8, marks=pytest.mark.devices, id="node8")])
 def command(request, tmp_path):
-    """Runs the example, with the npm package installed beside it."""
-    directory = tmp_path / "app/node_modules/fogrelay-player"
-    directory.mkdir(parents=True)
-    package_path = max(BUILD_DIRECTORY.glob("fogrelay-player-*.tgz"))
-    run_command("tar", "-xf", package_path, "--strip-components=1", "-C", directory)
-    return [
-        request.param,
-        shutil.copy(REPOSITORY / "examples/node/serve_stream.js", tmp_path / "app"),
-    ]
+    return [request.param, install_node_example(tmp_path / "app")]
 
 
 def test_service_uses_fog_nodes_behind_nats_and_skips_nothing_while_a_fifth_of_them_die(

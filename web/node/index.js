@@ -85,7 +85,7 @@ export class FogrelayService extends EventEmitter {
     } else if (message.type === "streamData") {
       this.#server.writeBytes(message.bytes);
     } else if (message.type === "status") {
-      this.#server.overflowUrl = (message.interruption && message.overflowUrls?.[0]) || "";
+      this.#server.overflowUrls = (message.interruption && message.overflowUrls) || [];
     } else if (message.type === "event") {
       if (message.name === "skip") this.#statistics.skippedCount++;
       if (message.name === "play") {

@@ -1,6 +1,7 @@
 // Serves MPEG-TS on loopback, under a random path, to one reader at a time.
 import { randomBytes, timingSafeEqual } from "crypto";
 import { createServer } from "http";
+import { findWorkingUrl } from "./url_probe.js";
 
 /** @import {IncomingMessage, ServerResponse} from "http" */
 /** @import {AddressInfo} from "net" */
@@ -10,8 +11,8 @@ const MAX_QUEUE_SIZE = 16 << 20;
 const HEADERS = { "Access-Control-Allow-Origin": "*", "Cache-Control": "no-store", Connection: "close" };
 
 export class StreamServer {
-  /** If it is not empty, a new reader is redirected there. */
-  overflowUrl = "";
+  /** @type {string[]} If it is not empty, a new reader is redirected to the first that works. */
+  overflowUrls = [];
   /** @type {Promise<string>} */
   url;
   #path = Buffer.from(`/${randomBytes(16).toString("hex")}/stream.ts`);
@@ -52,8 +53,11 @@ export class StreamServer {
     const path = Buffer.from(request.url ?? "");
     if (path.length !== this.#path.length || !timingSafeEqual(path, this.#path)) {
       response.writeHead(404, { Connection: "close" });
-    } else if (this.overflowUrl) {
-      response.writeHead(302, { ...HEADERS, Location: this.overflowUrl });
+    } else if (this.overflowUrls.length > 0) {
+      return void findWorkingUrl(this.overflowUrls).then((url) => {
+        response.writeHead(302, { ...HEADERS, Location: url });
+        response.end();
+      });
     } else {
       response.writeHead(200, { ...HEADERS, "Content-Type": "video/mp2t" });
       if (request.method === "GET") {

@@ -107,11 +107,14 @@ void run_play(const PlayArguments& arguments) {
     gateway = read_gateway_file(*arguments.gateway_path, file.config.stream_name);
     gateway->policy.is_revoked = std::bind_front(&player_host::AccountChecker::is_revoked,
                                                  &account_checks.emplace(file).get_checker());
+    gateway->policy.is_verdict_outdated = std::bind_front(
+        &player_host::AccountChecker::is_verdict_outdated, &account_checks->get_checker());
     output_options.device_policy = gateway->policy;
   }
   playback::PlayOutput output(output_options);
   const Bitrate configured_rate = file.config.max_rate;
   Bitrate max_rate = configured_rate;
+  const std::string stream_name = file.config.stream_name;
   player_host::PlayerSession session(std::move(file), output);
   posix::EventLoop& loop = session.get_loop();
   const std::jthread key_watcher =
@@ -121,6 +124,10 @@ void run_play(const PlayArguments& arguments) {
     const Bitrate rate = cmaf_gateway::select_max_rate(
         player.get_catalog(), output.list_requested_tracks(), configured_rate);
     if (std::exchange(max_rate, rate) != rate) player.set_max_rate(rate);
+    if (const CatalogStream* stream = find_stream(player.get_catalog(), stream_name))
+      output.set_stream_format(stream->format);
+    output.set_servers_unreachable(player.are_servers_unreachable());
+    player.set_suspended(now, output.poll_suspension(player.get_downlink_use()));
     if (account_checks) account_checks->get_checker().set_sites(player.get_cluster().sites);
     if (is_stop_signalled) {
       output.request_end(now);

@@ -15,7 +15,7 @@ find_sources(library_sources apps/library/common_calls.cpp apps/library/callback
 find_sources(serving_sources drivers/http/http_message.cpp media/playback/hls/*.cpp
              media/playback/frame_source.cpp media/playback/viewer_messages.cpp
              media/cmaf_gateway/gateway.cpp media/cmaf_gateway/object_*.cpp
-             media/cmaf_gateway/manifest_responder.cpp)
+             media/cmaf_gateway/subscription_policy.cpp media/cmaf_gateway/url_rewrite.cpp)
 find_sources(container_sources media/containers/*.cpp)
 list(FILTER container_sources EXCLUDE REGEX
      "/(audio_transcoder|(ffmpeg|flv)/[a-z_]+)\\.cpp$")

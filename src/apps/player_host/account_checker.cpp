@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr Duration check_interval = 5s;
+constexpr Duration min_check_interval = 1s;
 constexpr Duration answer_timeout = 1s;
 constexpr Duration use_timeout = 15s;
 constexpr std::size_t max_account_count = 1024;
@@ -38,6 +39,15 @@ bool AccountChecker::is_revoked(TimePoint now, const std::string& subject,
   return account.is_revoked;
 }
 
+bool AccountChecker::is_verdict_outdated(TimePoint request_time, const std::string& subject) {
+  const std::lock_guard lock{mutex_};
+  const auto entry = accounts_.find(subject);
+  if (entry == accounts_.end() || entry->second.verdict_time >= request_time) return false;
+  Account& account = entry->second;
+  account.due_time = std::min(account.due_time, account.verdict_time + min_check_interval);
+  return true;
+}
+
 void AccountChecker::set_sites(const std::vector<Site>& sites) {
   const std::lock_guard lock{mutex_};
   if (sites_ != sites) sites_ = sites;
@@ -58,7 +68,9 @@ void AccountChecker::handle_datagram(TimePoint now, const Address& source, ByteV
   const auto entry = accounts_.find(subject_);
   if (entry == accounts_.end()) return;
   entry->second.due_time = now + check_interval;
-  if (is_accepted || is_revoked) entry->second.is_revoked = is_revoked;
+  if (!is_accepted && !is_revoked) return;
+  entry->second.is_revoked = is_revoked;
+  entry->second.verdict_time = now;
 }
 
 void AccountChecker::handle_timeout(TimePoint now) {

@@ -18,10 +18,12 @@ class AccountChecker final : public Node {
   AccountChecker(const ClusterInfo& cluster, AddressResolver resolve_address, Network& network,
                  const Key256& random_seed);
 
-  // These two are thread-safe. An account is checked for as long as is_revoked is called for it,
+  // These three are thread-safe. An account is checked for as long as is_revoked is called for it,
   // and is not revoked until a scheduler has said so.
   [[nodiscard]] bool is_revoked(TimePoint now, const std::string& subject,
                                 const std::string& token);
+  // True if the verdict precedes `request_time`. The next check then follows within a second.
+  [[nodiscard]] bool is_verdict_outdated(TimePoint request_time, const std::string& subject);
   void set_sites(const std::vector<Site>& sites);
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
@@ -36,6 +38,7 @@ class AccountChecker final : public Node {
     std::string token;
     TimePoint use_time;
     TimePoint due_time = infinite_past;
+    TimePoint verdict_time = infinite_past;
     bool is_revoked = false;
   };
   void start_check(TimePoint now, const std::string& subject, const std::string& token);

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "media/containers/codec_backend.h"
-#include "media/containers/ts/video_headers.h"
 
 namespace fogrelay::wasm_player {
 namespace {
@@ -37,6 +36,10 @@ void post_segment(const remux::MediaSegment& segment) {
       bytes);
 }
 
+void post_stream_data(ByteView bytes) {
+  if (!bytes.empty()) post_message({{"type", "streamData"}}, bytes);
+}
+
 void post_skip(SequenceNumber sequence, SkipReason reason) {
   post_event("skip", {{"sequence", std::to_string(sequence.value)},
                       {"reason", get_skip_reason_name(reason)}});
@@ -53,20 +56,23 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
   frame_source_.add_sink(cues_);
 }
 
-// A sequence number is text, because a JavaScript number has only 53 bits.
-void PageOutput::play_chunk(const PlayedChunk& chunk) {
-  if (const bool is_cmaf = chunk.format == TrackFormat::cmaf; is_cmaf != gateway_.has_value()) {
-    post_event("wrongformat", {{"isCmaf", is_cmaf}});
-    return post_message(
-        {{"type", "error"},
-
-         {"message", is_cmaf
-                         ? "this player handles only MPEG-TS, but this is a CMAF stream; open it "
+bool PageOutput::accept_format(TrackFormat format) {
+  const bool is_cmaf = format == TrackFormat::cmaf;
+  if (is_cmaf == gateway_.has_value()) return true;
+  post_event("wrongformat", {{"isCmaf", is_cmaf}});
+  post_message({{"type", "error"},
+                {"message",
+                 is_cmaf ? "this player handles only MPEG-TS, but this is a CMAF stream; open it "
                            "in an HLS or DASH player, through FogrelayGateway or fogrelay play"
                          : "FogrelayGateway handles only CMAF, but this is an MPEG-TS stream; open "
                            "it with FogrelayPlayer"}});
-  }
-  messages_.handle_chunk(now_, gateway_ ? PlayedChunk{} : chunk);
+  return false;
+}
+
+// A sequence number is text, because a JavaScript number has only 53 bits.
+void PageOutput::play_chunk(const PlayedChunk& chunk) {
+  if (!accept_format(chunk.format)) return;
+  messages_.handle_chunk(now_, chunk);
   post_event("play", {{"sequence", std::to_string(chunk.sequence.value)},
                       {"size", chunk.payload.size()},
                       {"delayMs", to_milliseconds(chunk.delay)},
@@ -89,14 +95,8 @@ void PageOutput::restart_output() {
 void PageOutput::remux_chunk(const PlayedChunk& chunk) {
   const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
   if (cursor_) {
-    // In a ladder, the splicer inserts the preamble.
-    if (follows_skip && !chunk.can_switch) cursor_->handle_skip();
-    if (cursor_->is_waiting() || (chunk.can_switch && chunk.is_discontinuity)) {
-      audio_filter_.restart_streams();
-    }
-    const ByteView bytes =
-        cursor_->select_bytes(chunk, containers::has_parameter_sets(chunk.preamble));
-    return post_message({{"type", "streamData"}}, audio_filter_.filter_packets(bytes));
+    if (follows_skip) cursor_->handle_skip();
+    return post_stream_data(cursor_->select_bytes(now_, chunk));
   }
   frame_source_.add_chunk(now_, now_.time_since_epoch(), playback::OwnedChunk(chunk, follows_skip));
   segment_writer_.flush_frames();
@@ -122,6 +122,7 @@ void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   }
   if (notice == PlayerNotice::ended) {
     splicer_.end_stream();
+    if (cursor_) cursor_->restart_at_random_access();
     frame_source_.handle_timeout(infinite_future);  // Outputs the retained frames.
     follows_skip_ = true;
   }
@@ -140,6 +141,7 @@ void PageOutput::report_rendition(const RenditionChange& change) {
 void PageOutput::handle_timeout() {
   messages_.handle_timeout(now_);
   frame_source_.handle_timeout(now_);
+  if (cursor_) post_stream_data(cursor_->handle_timeout(now_));
   if (!gateway_) return;
   gateway_->set_denied(messages_.is_denial_final());
   gateway_->handle_timeout(now_);

@@ -4,9 +4,8 @@
 #include "apps/wasm_player/page_cues.h"
 #include "apps/wasm_player/page_gateway.h"
 #include "apps/wasm_player/page_host.h"
-#include "base/stream/stream_cursor.h"
-#include "media/containers/splice/audio_start_filter.h"
 #include "media/containers/splice/rendition_splicer.h"
+#include "media/containers/splice/whole_frame_cursor.h"
 #include "media/playback/frame_source.h"
 #include "media/playback/viewer_messages.h"
 #include "media/remux/segment_writer.h"
@@ -27,6 +26,12 @@ class PageOutput final : public PlayerOutput {
   void set_cdn_fallback(playback::CdnFallback fallback) {
     messages_.set_cdn_fallback(std::move(fallback));
   }
+  // Returns false, after an error for the page, if this output does not handle `format`.
+  bool accept_format(TrackFormat format);
+  void set_servers_unreachable(bool is_unreachable) {
+    messages_.set_servers_unreachable(is_unreachable);
+  }
+  void handle_suspension() { messages_.handle_suspension(); }  // See Player::set_suspended.
   // Outputs MPEG-TS instead of segments. Call it before the first chunk.
   void select_transport_stream() { cursor_.emplace(); }
   // Outputs a CMAF stream's objects on request instead of segments. Call it before the first chunk.
@@ -59,8 +64,7 @@ class PageOutput final : public PlayerOutput {
   PageCues cues_;
   playback::FrameSource frame_source_;
   containers::RenditionSplicer splicer_;
-  std::optional<StreamCursor> cursor_;
-  containers::AudioStartFilter audio_filter_;  // For the bytes of cursor_.
+  std::optional<containers::WholeFrameCursor> cursor_;
   std::optional<PageGateway> gateway_;
   bool follows_skip_ = false;
 };

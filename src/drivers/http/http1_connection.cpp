@@ -138,6 +138,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   void abort_response() override { socket_->close(); }
 
   [[nodiscard]] bool is_open() const override { return socket_->is_open() && !is_finishing_; }
+  [[nodiscard]] bool has_client_closed() const { return socket_->has_peer_closed(); }
   [[nodiscard]] asio::any_io_executor get_executor() { return socket_->get_executor(); }
 
   // Reads and ignores input until the peer closes the connection.
@@ -239,6 +240,8 @@ class Responder final : public HttpResponder {
     connection_->start_stream(std::move(head), limits);
     return connection_;
   }
+
+  [[nodiscard]] bool has_client_closed() const override { return connection_->has_client_closed(); }
 
  private:
   std::shared_ptr<Connection> connection_;

@@ -66,6 +66,8 @@ class HttpResponder {
   // Sends the status and headers of `head`. Call it only on the server thread.
   [[nodiscard]] virtual std::shared_ptr<HttpStream> start_stream(HttpResponse head,
                                                                  QueueLimits limits) = 0;
+  // True if the client has closed the connection, or its sending half. For the server thread.
+  [[nodiscard]] virtual bool has_client_closed() const { return false; }
 };
 
 // Receives the body of one request as it arrives. It is destroyed without finish() if that fails.

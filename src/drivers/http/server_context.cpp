@@ -13,6 +13,16 @@ bool matches_path(std::string_view pattern, std::string_view path) {
                                 : path == pattern;
 }
 
+// RFC 3986 forbids these, but browsers and FFmpeg send them as they are.
+std::string encode_unescaped_characters(std::string_view target) {
+  std::string result;
+  for (const char character : target) {
+    const bool is_unescaped = std::string_view{"[]^`{|}"}.find(character) != std::string_view::npos;
+    result += is_unescaped ? fmt::format("%{:02X}", int{character}) : std::string(1, character);
+  }
+  return result;
+}
+
 HttpResponse create_exception_response(const std::exception& exception) {
   return {.status = 500, .body = fmt::format("{}\n", exception.what())};
 }
@@ -21,7 +31,8 @@ HttpResponse create_exception_response(const std::exception& exception) {
 
 void ServerContext::dispatch_request(HttpRequest request, std::string_view target,
                                      std::shared_ptr<HttpResponder> responder) const {
-  const auto url = boost::urls::parse_origin_form(target);
+  const std::string encoded_target = encode_unescaped_characters(target);
+  const auto url = boost::urls::parse_origin_form(encoded_target);
   if (!url) {
     return responder->send({.status = 400, .body = "invalid request target\n"});
   }

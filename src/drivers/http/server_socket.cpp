@@ -1,6 +1,7 @@
 #include "drivers/http/server_socket.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include "drivers/posix/clock.h"
 #include "drivers/posix/socket_address.h"
@@ -84,6 +85,11 @@ void ServerSocket::shut_down_sending() {
   set_reset_on_close(false);
   ErrorCode ignored_error;
   std::ignore = socket_.shutdown(asio::ip::tcp::socket::shutdown_send, ignored_error);
+}
+
+bool ServerSocket::has_peer_closed() {
+  pollfd entry{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return !socket_.is_open() || poll(&entry, 1, 0) > 0;
 }
 
 void ServerSocket::close() {

@@ -66,6 +66,7 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   void shut_down_sending();  // Disables the reset.
   void close();
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  [[nodiscard]] bool has_peer_closed();  // Also true after close().
   // Unset unless the connection waits for its client.
   [[nodiscard]] std::optional<TimePoint> get_wait_start_time() const { return wait_start_time_; }
   [[nodiscard]] const Address& get_client_address() const { return client_address_; }

@@ -9,6 +9,18 @@
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::http_client {
+namespace {
+
+// libcurl parses its default bundle for each connection, unless it has no directory beside it.
+std::optional<std::filesystem::path> find_default_ca_bundle() {
+  const char* path = curl_version_info(CURLVERSION_NOW)->cainfo;
+  std::error_code ignored_error;
+  if (path == nullptr || !std::filesystem::is_regular_file(path, ignored_error))
+    return std::nullopt;
+  return path;
+}
+
+}  // namespace
 
 std::optional<Duration> parse_http_date(const std::string& text) {
   const std::time_t time = curl_getdate(text.c_str(), nullptr);
@@ -50,10 +62,20 @@ struct HttpClient::Transfer {
   static std::size_t receive_body(char* data, std::size_t /*unit_size*/, std::size_t size,
                                   void* context) {
     auto& transfer = *static_cast<Transfer*>(context);
-    transfer.activity_time = posix::get_monotonic_time();
+    const TimePoint now = posix::get_monotonic_time();
+    transfer.is_paused = now < transfer.activity_time;
+    if (transfer.is_paused) return CURL_WRITEFUNC_PAUSE;
+    transfer.activity_time =
+        transfer.request.pace_body ? std::max(now, transfer.request.pace_body(size)) : now;
     transfer.is_declined =
         transfer.request.handle_body && !transfer.request.handle_body(to_byte_view({data, size}));
     return transfer.is_declined ? 0 : size;
+  }
+
+  static int configure_socket(void* context, curl_socket_t socket, curlsocktype /*purpose*/) {
+    const int& size = static_cast<Transfer*>(context)->request.receive_buffer_size;
+    setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &size, sizeof(size));
+    return CURL_SOCKOPT_OK;
   }
 
   Request request;
@@ -61,7 +83,8 @@ struct HttpClient::Transfer {
   CURL* handle = curl_easy_init();
   curl_slist* header_lines = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_text{};
-  TimePoint activity_time = posix::get_monotonic_time();
+  TimePoint activity_time = posix::get_monotonic_time();  // In a pause, its end.
+  bool is_paused = false;
   bool has_head = false;
   bool is_declined = false;
 };
@@ -69,6 +92,7 @@ struct HttpClient::Transfer {
 HttpClient::HttpClient(std::optional<std::filesystem::path> ca_path)
     : ca_path_{std::move(ca_path)} {
   curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (!ca_path_) ca_path_ = find_default_ca_bundle();
   multi_handle_ = curl_multi_init();
   constexpr long max_cached_connection_count = 64;
   curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, max_cached_connection_count);
@@ -103,6 +127,12 @@ RequestId HttpClient::start_request(Request new_request) {
   // Otherwise the end of a request blocks until its name resolution has ended.
   curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
   if (request.decodes_content) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
+  if (request.receive_buffer_size != 0) {
+    curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, Transfer::configure_socket);
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, transfer.get());
+  }
   if (request.uses_cookies) {
     curl_easy_setopt(handle, CURLOPT_COOKIEFILE, "");  // Enables cookies, without a file.
     curl_easy_setopt(handle, CURLOPT_SHARE, cookie_share_);
@@ -132,15 +162,26 @@ RequestId HttpClient::start_request(Request new_request) {
 void HttpClient::cancel_request(RequestId id) { transfers_.erase(id); }
 
 void HttpClient::wait_for_events(Duration timeout) {
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer->is_paused)
+      timeout = std::min(timeout, transfer->activity_time - posix::get_monotonic_time());
+  }
   const auto timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 1s));
   curl_multi_poll(multi_handle_, nullptr, 0, static_cast<int>(timeout_ms.count()), nullptr);
 }
 
 void HttpClient::process_events() {
+  std::map<CURL*, CURLcode> results;
+  for (const auto& [id, transfer] : transfers_) {
+    if (!transfer->is_paused || posix::get_monotonic_time() < transfer->activity_time) continue;
+    transfer->is_paused = false;
+    if (const CURLcode result = curl_easy_pause(transfer->handle, CURLPAUSE_CONT);
+        result != CURLE_OK)
+      results[transfer->handle] = result;
+  }
   int count = 0;
   curl_multi_perform(multi_handle_, &count);
-  std::map<CURL*, CURLcode> results;
   while (const CURLMsg* message = curl_multi_info_read(multi_handle_, &count)) {
     results[message->easy_handle] = message->data.result;
   }

@@ -24,9 +24,15 @@ struct Request {
   Duration idle_timeout = 10s;   // For the connection, the response's head and each further byte.
   bool decodes_content = false;  // Accepts gzip and similar codings, and removes them.
   bool uses_cookies = false;     // Shares them with the client's other such requests.
+  // If not 0, the request has a connection of its own with this SO_RCVBUF. A buffer that the kernel
+  // has enlarged would take a whole response at the line's rate, whatever pace_body says.
+  int receive_buffer_size = 0;
   // Optional. Returning false ends the request without an error.
   std::function<bool(unsigned status, const Headers& headers)> handle_head;
   std::function<bool(ByteView bytes)> handle_body;
+  // Optional. It gets the size of each block, and returns the time before which no further one is
+  // read. TCP's flow control then slows the server, and idle_timeout does not run.
+  std::function<TimePoint(std::size_t size)> pace_body;
   // Called once, unless the request is cancelled. `error` is empty on success. Only this handler
   // may call the Requester.
   std::function<void(const std::string& error)> handle_end;

@@ -205,8 +205,12 @@ void LoopbackServer::Connection::dispatch_request() {
     return exchange->send({.status = 505, .body = "expected HTTP/1.1\n"});
   is_authorized_ = true;
   keeps_alive_ = message.keep_alive();
-  server_.handle_request_(convert_request(message, target.substr(server_.base_path_.size())),
-                          exchange);
+  try {
+    server_.handle_request_(convert_request(message, target.substr(server_.base_path_.size())),
+                            exchange);
+  } catch (const std::exception&) {
+    exchange->abort_response();  // It may have sent a head.
+  }
 }
 
 LoopbackServer::LoopbackServer(asio::io_context& context,

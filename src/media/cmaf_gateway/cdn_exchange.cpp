@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "media/cmaf/decimal.h"
 #include "media/cmaf/document.h"
 #include "media/cmaf_gateway/cors.h"
 
@@ -62,8 +63,14 @@ void CdnExchange::send_request(std::vector<std::string> origins) {
       .headers = request.headers,
       .body = request.body,
       .idle_timeout = origins_.size() > 1 ? failover_timeout : idle_timeout,
-      .handle_head = std::bind_front(&CdnExchange::handle_head, shared_from_this()),
-      .handle_body = std::bind_front(&CdnExchange::handle_body, shared_from_this()),
+      .receive_buffer_size = options_.receive_buffer_size,
+      .handle_head =
+          [this](unsigned status, const http_client::Headers& headers) {
+            return catch_exceptions([&] { return handle_head(status, headers); });
+          },
+      .handle_body =
+          [this](ByteView bytes) { return catch_exceptions([&] { return handle_body(bytes); }); },
+      .pace_body = options_.pace_body,
       .handle_end = std::bind_front(&CdnExchange::handle_end, shared_from_this())};
   std::erase_if(forwarded.headers,
                 [](const auto& header) { return !is_forwarded_header(header.first); });
@@ -81,6 +88,8 @@ bool CdnExchange::handle_head(unsigned status, const http_client::Headers& heade
     response_error_ = fmt::format("HTTP status {}", status);
     return false;
   }
+  if (const std::string* length = find_value(headers, "content-length"))
+    options_.handle_content_length(cmaf::parse_decimal(*length).value_or(0));
   if (std::exchange(expected_head_, received_head)) return true;
   http::HttpResponse head = add_cors_headers(
       {.status = status, .content_type = "application/octet-stream", .is_chunked = true});
@@ -103,26 +112,39 @@ bool CdnExchange::handle_head(unsigned status, const http_client::Headers& heade
 }
 
 bool CdnExchange::handle_body(ByteView bytes) {
-  options_.pace_body(bytes.size());
   const auto skipped_size = static_cast<std::size_t>(
       std::min<std::uint64_t>(bytes.size(), options_.prefix.offset - skipped_size_));
   skipped_size_ += skipped_size;
   bytes = bytes.subspan(skipped_size);
-  if (!options_.rewrite) return write_bytes(bytes);
+  if (!options_.handle_manifest) return write_bytes(bytes);
   body_ += to_string_view(bytes);
   if (body_.size() <= cmaf::max_document_size) return true;
-  options_.rewrite.reset();
+  options_.handle_manifest = nullptr;
   return write_bytes(to_byte_view(body_));
 }
 
+bool CdnExchange::catch_exceptions(const std::function<bool()>& operation) {
+  try {
+    return operation();
+  } catch (const std::exception& exception) {
+    response_error_ = exception.what();
+    return false;
+  }
+}
+
 void CdnExchange::handle_end(std::string error) {
+  if (error.empty() && response_error_.empty() && options_.handle_manifest) {
+    catch_exceptions([this] {
+      options_.handle_manifest(body_);
+      if (options_.rewrite) body_ = options_.rewrite->rewrite_urls(body_);
+      return write_bytes(to_byte_view(body_));
+    });
+  }
   if (error.empty()) error = response_error_;
   if (!error.empty()) {
     options_.handle_failure(origins_.front());
     if (origins_.size() > 1 && !is_abandoned_)
       return send_request({origins_.begin() + 1, origins_.end()});
-  } else if (const std::optional<UrlRewrite>& rewrite = options_.rewrite) {
-    write_bytes(to_byte_view(rewrite->rewrite_urls(body_)));
   }
   if (received_body_ != sent_body_) is_abandoned_ = true;
   server_.post([self = shared_from_this(), error] {

@@ -14,9 +14,13 @@ struct ExchangeOptions {
   std::optional<UrlRewrite> rewrite;
   // The response is aborted unless the CDN's body starts with the same bytes.
   ResponsePrefix prefix;
-  // These two run on the client's thread.
+  int receive_buffer_size = 0;  // As in http_client::Request.
+  // These run on the client's thread.
   std::function<void(const std::string& origin)> handle_failure;
-  std::function<void(std::size_t size)> pace_body;
+  std::function<TimePoint(std::size_t size)> pace_body;  // As in http_client::Request.
+  std::function<void(std::uint64_t size)> handle_content_length;
+  // Optional. It gets the whole body of a manifest, before the client has any of it.
+  std::function<void(std::string_view body)> handle_manifest;
 };
 
 // Except for the constructor, use it on the client's thread. The references must outlive it.
@@ -30,6 +34,8 @@ class CdnExchange : public std::enable_shared_from_this<CdnExchange> {
  private:
   bool handle_head(unsigned status, const http_client::Headers& headers);
   bool handle_body(ByteView bytes);
+  // An exception fails this response, and not the client's thread.
+  bool catch_exceptions(const std::function<bool()>& operation);
   void handle_end(std::string error);
   bool write_bytes(ByteView bytes);
 
@@ -49,7 +55,7 @@ class CdnExchange : public std::enable_shared_from_this<CdnExchange> {
   BodyDigest received_body_;        // These four are of the present origin's response.
   std::uint64_t skipped_size_ = 0;  // Of the bytes before ResponsePrefix::offset.
   std::string response_error_;
-  std::string body_;                          // Only with a rewrite.
+  std::string body_;                          // Only with handle_manifest.
   std::shared_ptr<http::HttpStream> stream_;  // For the server's thread.
   std::atomic<bool> is_abandoned_ = false;
 };

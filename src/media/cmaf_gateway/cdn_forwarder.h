@@ -1,26 +1,11 @@
 // Where a gateway passes the requests that its store cannot answer.
 #pragma once
 
-#include <boost/algorithm/string/replace.hpp>
-
+#include "media/cmaf/document.h"
 #include "media/cmaf_gateway/response_prefix.h"
+#include "media/cmaf_gateway/url_rewrite.h"
 
 namespace fogrelay::cmaf_gateway {
-
-// A replacement in the body of a response.
-struct UrlRewrite {
-  std::string old_prefix;
-  std::string new_prefix;
-
-  // Also replaces the prefix without its scheme, "//HOST/".
-  [[nodiscard]] std::string rewrite_urls(std::string text) const {
-    boost::replace_all(text, old_prefix, new_prefix);
-    const std::string authority = old_prefix.substr(old_prefix.find(':') + 1);
-    for (const char delimiter : {'\n', '"', '>'})
-      boost::replace_all(text, delimiter + authority, delimiter + new_prefix);
-    return text;
-  }
-};
 
 class CdnForwarder {
  public:
@@ -29,6 +14,11 @@ class CdnForwarder {
   // The "SCHEME://AUTHORITY" whose response would answer `request`. Empty if none would.
   [[nodiscard]] virtual std::string get_origin(const http::HttpRequest& /*request*/) const {
     return "";
+  }
+  // True if a client may have received a later version of `playlist` from the CDN.
+  [[nodiscard]] virtual bool has_later_version(TimePoint /*now*/,
+                                               const cmaf::Document& /*playlist*/) const {
+    return false;
   }
   // Returns false, with no effect, if it cannot answer `request`, or continue `prefix`.
   [[nodiscard]] virtual bool forward_request(const http::HttpRequest& request,

@@ -34,28 +34,55 @@ class CdnProxy final : public CdnForwarder {
     const CdnRoute* route = find_route(request);
     return route != nullptr ? route->origin : "";
   }
+  [[nodiscard]] bool has_later_version(TimePoint now,
+                                       const cmaf::Document& playlist) const override;
   [[nodiscard]] bool forward_request(const http::HttpRequest& request,
                                      std::shared_ptr<http::HttpResponder> responder,
                                      std::optional<UrlRewrite> rewrite,
                                      ResponsePrefix prefix) override;
-  // Limits all responses together, so that the player selects a lower rendition. Zero: no limit.
-  void set_max_rate(Bitrate rate) { max_byte_rate_ = rate.get_bytes_per_second(); }
+  // Requests `urls` in turn, and passes the first that answers without an error to `handle_url`, on
+  // the server's thread. If none does, or there is only one, it passes the first.
+  void find_working_url(std::vector<std::string> urls,
+                        std::function<void(const std::string& url)> handle_url);
+  // Limits all responses together, except for manifests and licences. Zero: no limit.
+  // With `is_line_shared`, no burst may exceed the limit, because it would displace the stream.
+  void set_max_rate(Bitrate rate, bool is_line_shared) {
+    max_byte_rate_ = rate.get_bytes_per_second();
+    is_line_shared_ = is_line_shared;
+  }
+  // These two are of those responses: their received bytes, and their Content-Length.
+  [[nodiscard]] std::uint64_t get_received_size() const { return received_size_; }
+  [[nodiscard]] std::uint64_t get_announced_size() const { return announced_size_; }
 
  private:
+  struct UrlSearch;
+  struct ForwardedVersion {
+    cmaf::DocumentVersion version;
+    TimePoint time;
+  };
+
   [[nodiscard]] const CdnRoute* find_route(const http::HttpRequest& request) const;
-  // These three run on thread_.
+  void post_task(std::function<void()> task);  // To thread_.
+  // These run on thread_.
   void run_requests(const std::stop_token& stop_token);
   [[nodiscard]] std::vector<std::string> list_origins(const CdnRoute& route) const;
-  void pace_body(std::size_t size);
+  [[nodiscard]] TimePoint get_failure_time(const std::string& url) const;
+  void probe_url(std::shared_ptr<UrlSearch> search, std::size_t index);
+  [[nodiscard]] TimePoint pace_body(bool is_media, std::size_t size);
+  void record_version(const std::string& name, std::string_view playlist);
 
   http::HttpServer& server_;
   std::vector<CdnRoute> routes_;  // Longest prefix first.
   std::atomic<double> max_byte_rate_ = 0;
-  TokenBucket rate_limit_{0, 0};                    // These two are for thread_.
-  std::map<std::string, TimePoint> failure_times_;  // By origin.
+  std::atomic<std::uint64_t> received_size_ = 0;
+  std::atomic<std::uint64_t> announced_size_ = 0;
+  bool is_line_shared_ = false;
+  std::map<std::string, ForwardedVersion> forwarded_versions_;  // By the playlist's name.
+  TokenBucket rate_limit_{0, 0};                                // These two are for thread_.
+  std::map<std::string, TimePoint> failure_times_;              // By origin or URL.
   http_client::HttpClient client_;
   std::mutex mutex_;
-  std::vector<std::pair<const CdnRoute*, std::shared_ptr<CdnExchange>>> new_exchanges_;
+  std::vector<std::function<void()>> tasks_;
   std::jthread thread_;  // Starts with the first request.
 };
 

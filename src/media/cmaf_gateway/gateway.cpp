@@ -15,7 +15,8 @@ constexpr Duration track_request_window = 3s;
 }  // namespace
 
 void Gateway::handle_request(TimePoint now, const http::HttpRequest& request,
-                             std::shared_ptr<http::HttpResponder> responder) {
+                             std::shared_ptr<http::HttpResponder> responder,
+                             std::string base_path) {
   if (request.method == "OPTIONS") return responder->send(create_preflight_response(request));
   if (request.method != "GET" && request.method != "HEAD" && request.method != "POST") {
     return responder->send(add_cors_headers({.status = 405,
@@ -23,10 +24,8 @@ void Gateway::handle_request(TimePoint now, const http::HttpRequest& request,
                                              .headers = {{"Allow", "GET, HEAD, POST, OPTIONS"}}}));
   }
   OpenRequest open{request, parse_object_request(request), std::move(responder),
-                   now + response_timeout};
-  if (is_denied_) return refuse_request(open);
-  if (request.method == "POST") return forward_request(open);
-  record_requested_track(now, open.request);
+                   now + response_timeout, std::move(base_path)};
+  if (!is_denied_) record_requested_track(now, open.request);
   if (!advance_request(now, open)) requests_.push_back(std::move(open));
 }
 
@@ -57,13 +56,28 @@ void Gateway::advance_requests(TimePoint now) {
 }
 
 bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
-  if (is_denied_) {
-    refuse_request(open);
+  try {
+    return select_answer(now, open);
+  } catch (const std::exception& exception) {
+    fail_request(open, {.status = 500, .body = fmt::format("{}\n", exception.what())});
     return true;
   }
-  const ResponseState state = answer_from_store(open);
+}
+
+bool Gateway::select_answer(TimePoint now, OpenRequest& open) {
+  if (is_denied_) {
+    fail_request(open,
+                 {.status = 403, .body = "the account is revoked, or has too many streams\n"});
+    return true;
+  }
+  if (open.http_request.method == "POST") {
+    forward_request(open);
+    return true;
+  }
+  const ResponseState state = answer_from_store(now, open);
   if (state == ResponseState::complete) {
     ++counters_.served_count;
+    counters_.served_size += open.response.get_sent_size();
     return true;
   }
   if (state == ResponseState::waiting
@@ -84,7 +98,7 @@ bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
   return true;
 }
 
-ResponseState Gateway::answer_from_store(OpenRequest& open) {
+ResponseState Gateway::answer_from_store(TimePoint now, OpenRequest& open) {
   const ObjectRequest& request = open.request;
   // A viewer's own parameter may personalise a manifest. On a segment it is a token for the CDN.
   const std::string source_name = filter_query(request.name, [&](const std::string& parameter) {
@@ -92,7 +106,7 @@ ResponseState Gateway::answer_from_store(OpenRequest& open) {
   });
   for (const std::string& name : {request.name, source_name}) {
     if (const cmaf::StoredDocument* document = store_.find_document(name))
-      return send_document(open, *document);
+      return send_document(now, open, *document);
     if (const auto [first, last] = request.range.value_or(RequestedRange{}); first && last) {
       const cmaf::StoredDocument* document =
           store_.find_document(cmaf::format_range_name(name, *first, *last));
@@ -120,7 +134,7 @@ ResponseState Gateway::send_object(OpenRequest& open, const cmaf::StoredObject& 
   return open.response.send_bytes(open.request, object, *open.responder);
 }
 
-ResponseState Gateway::send_document(const OpenRequest& open,
+ResponseState Gateway::send_document(TimePoint now, const OpenRequest& open,
                                      const cmaf::StoredDocument& document) const {
   const ObjectRequest& request = open.request;
   if (!document.is_current) return ResponseState::missing;
@@ -132,11 +146,12 @@ ResponseState Gateway::send_document(const OpenRequest& open,
                                                                           : ResponseState::waiting;
   }
   // hls.js stops loading media after a playlist that is older than its previous one.
-  if (!request.media_sequence && lags_client(document) && proxy_.has_route(open.http_request))
+  if (!request.media_sequence && proxy_.has_route(open.http_request) &&
+      (lags_client(document) || proxy_.has_later_version(now, document)))
     return ResponseState::missing;
-  std::string content = document.content;
-  if (const auto rewrite = find_rewrite(open)) content = rewrite->rewrite_urls(std::move(content));
-  open.responder->send(create_content_response(request, std::move(content)));
+  const std::optional<UrlRewrite> rewrite = find_rewrite(open);
+  open.responder->send(create_content_response(
+      request, rewrite ? rewrite->rewrite_urls(document.content) : document.content));
   return ResponseState::complete;
 }
 
@@ -151,10 +166,9 @@ bool Gateway::lags_client(const cmaf::StoredDocument& playlist) const {
   });
 }
 
-void Gateway::refuse_request(const OpenRequest& open) {
+void Gateway::fail_request(const OpenRequest& open, http::HttpResponse response) {
   if (const auto& stream = open.response.get_prefix().stream) return stream->abort_response();
-  open.responder->send(add_cors_headers(
-      {.status = 403, .body = "the account is revoked, or has too many streams\n"}));
+  open.responder->send(add_cors_headers(std::move(response)));
 }
 
 void Gateway::forward_request(const OpenRequest& open) {
@@ -168,7 +182,7 @@ void Gateway::forward_request(const OpenRequest& open) {
   }
 }
 
-// With absolute URLs in a manifest, the player would bypass the gateway.
+// With absolute URLs in a manifest, the player would bypass the gateway or its secret path.
 std::optional<UrlRewrite> Gateway::find_rewrite(const OpenRequest& open) const {
   // Until the track has described the source, its URLs are taken to be the CDN's.
   const std::string prefix = get_manifest_path().empty() ? proxy_.get_origin(open.http_request)
@@ -176,12 +190,12 @@ std::optional<UrlRewrite> Gateway::find_rewrite(const OpenRequest& open) const {
   const std::string host = open.http_request.get_header("host").value_or("");
   const auto is_host_character = [](unsigned char character) {
     return std::isalnum(character) != 0 ||
-           std::string_view{".-:[]"}.find(static_cast<char>(character)) != std::string_view::npos;
+           std::string_view{".-_:[]"}.find(static_cast<char>(character)) != std::string_view::npos;
   };
-  if (prefix.empty() || !open.request.is_manifest() || host.empty() ||
+  if ((prefix.empty() && open.base_path.empty()) || !open.request.is_manifest() || host.empty() ||
       !std::ranges::all_of(host, is_host_character))
     return std::nullopt;
-  return UrlRewrite{prefix + '/', fmt::format("http://{}/", host)};
+  return UrlRewrite{prefix, "http://" + host, open.base_path};
 }
 
 void Gateway::record_requested_track(TimePoint now, const ObjectRequest& request) {

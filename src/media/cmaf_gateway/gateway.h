@@ -14,6 +14,7 @@ struct GatewayCounters {
   std::uint64_t forwarded_count = 0;
   std::uint64_t continued_count = 0;  // Begun from the store, and then passed to the CDN.
   std::uint64_t aborted_count = 0;
+  std::uint64_t served_size = 0;  // Of the segments and parts of served_count.
 };
 
 // Call the methods on the server's thread, and stop the server before the destructor.
@@ -23,8 +24,9 @@ class Gateway {
   Gateway(CdnForwarder& cdn, cmaf::StoreLimits limits, TimePoint now)
       : store_{limits}, proxy_{cdn}, start_time_{now} {}
 
+  // `base_path` is the secret path that preceded `request.target`, if the server has one.
   void handle_request(TimePoint now, const http::HttpRequest& request,
-                      std::shared_ptr<http::HttpResponder> responder);
+                      std::shared_ptr<http::HttpResponder> responder, std::string base_path = "");
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_held_chunk(TimePoint now) { store_.handle_held_chunk(now); }
   void handle_gap() { store_.handle_gap(); }
@@ -48,18 +50,20 @@ class Gateway {
     ObjectRequest request;
     std::shared_ptr<http::HttpResponder> responder;
     TimePoint deadline;
+    std::string base_path;
     ObjectResponse response;
   };
 
   void advance_requests(TimePoint now);
   [[nodiscard]] bool advance_request(TimePoint now, OpenRequest& open);  // True once it is done.
-  [[nodiscard]] ResponseState answer_from_store(OpenRequest& open);
-  [[nodiscard]] ResponseState send_document(const OpenRequest& open,
+  [[nodiscard]] bool select_answer(TimePoint now, OpenRequest& open);    // The same. It may throw.
+  [[nodiscard]] ResponseState answer_from_store(TimePoint now, OpenRequest& open);
+  [[nodiscard]] ResponseState send_document(TimePoint now, const OpenRequest& open,
                                             const cmaf::StoredDocument& document) const;
   [[nodiscard]] ResponseState send_object(OpenRequest& open,
                                           const cmaf::StoredObject& object) const;
   [[nodiscard]] bool lags_client(const cmaf::StoredDocument& playlist) const;
-  static void refuse_request(const OpenRequest& open);
+  static void fail_request(const OpenRequest& open, http::HttpResponse response);
   void forward_request(const OpenRequest& open);
   [[nodiscard]] std::optional<UrlRewrite> find_rewrite(const OpenRequest& open) const;
   void record_requested_track(TimePoint now, const ObjectRequest& request);

@@ -67,6 +67,7 @@ ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
     position += blocks.back().size();
   }
   const bool is_complete = position >= end_offset;
+  sent_size_ = position - offset;
   if (!stream) {
     // The head of a closed range must state where the object really ends.
     if (!is_complete && (blocks.empty() || end_offset <= max_object_size))

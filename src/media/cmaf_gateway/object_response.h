@@ -21,9 +21,11 @@ class ObjectResponse {
                                          const cmaf::StoredObject& object,
                                          http::HttpResponder& responder);
   [[nodiscard]] const ResponsePrefix& get_prefix() const { return prefix_; }
+  [[nodiscard]] std::uint64_t get_sent_size() const { return sent_size_; }
 
  private:
   ResponsePrefix prefix_;
+  std::uint64_t sent_size_ = 0;
   std::uint64_t version_ = 0;  // Of the object in prefix_.
 };
 

@@ -14,6 +14,8 @@ struct DevicePolicy {
   // Optional. It gets only valid tokens, and that of each device every second.
   std::function<bool(TimePoint now, const std::string& subject, const std::string& token)>
       is_revoked;
+  // Optional. True if the answer of is_revoked precedes `request_time`, and will soon be renewed.
+  std::function<bool(TimePoint request_time, const std::string& subject)> is_verdict_outdated;
 };
 
 // A device is an IP address with the subject of a token. Runs on the HTTP server's thread.
@@ -33,8 +35,16 @@ class DeviceAuthorizer {
  private:
   struct Device;
   class DeviceResponder;
+  // A request with a token, which is outside any secret path.
+  struct Login {
+    http::HttpRequest request;
+    std::shared_ptr<http::HttpResponder> responder;
+    TimePoint request_time;
+    TimePoint deadline;
+  };
 
-  [[nodiscard]] http::HttpResponse admit_device(TimePoint now, Duration wall_time,
+  [[nodiscard]] bool try_answer_login(TimePoint now, Duration wall_time, const Login& login);
+  [[nodiscard]] http::HttpResponse admit_device(TimePoint now, const std::string& token,
                                                 const http::HttpRequest& request);
   [[nodiscard]] std::optional<std::string_view> find_denial(TimePoint now, const std::string& token,
                                                             Duration wall_time) const;
@@ -42,6 +52,7 @@ class DeviceAuthorizer {
 
   DevicePolicy policy_;
   std::vector<std::shared_ptr<Device>> devices_;
+  std::vector<Login> held_logins_;
   TimePoint verification_time_ = infinite_past;
 };
 

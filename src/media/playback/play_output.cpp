@@ -29,7 +29,7 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
     server_.emplace(*options.listen_address, options.max_rate, options.cdn, options.device_policy,
-                    options.allowed_origins);
+                    options.allowed_origins, !options.cdn_fallback.playlist_urls.empty());
     const std::string address = format_address(server_->get_address());
     if (options.device_policy) {
       spdlog::info("devices watch at http://{}/stream.m3u8?access_token=VIEWER_TOKEN", address);
@@ -145,6 +145,16 @@ bool PlayOutput::poll_outputs(TimePoint now) {
     }
   }
   return !has_ended_ && now < end_deadline_.value_or(infinite_future);
+}
+
+bool PlayOutput::poll_suspension(const DownlinkUse& downlink) {
+  if (!server_ || stream_writer_) return false;
+  server_->update_subscription(downlink);
+  if (!std::exchange(is_suspended_, server_->is_suspended()) && is_suspended_) {
+    messages_.handle_suspension();
+    server_->report_departure();
+  }
+  return is_suspended_;
 }
 
 void PlayOutput::finish_output() {

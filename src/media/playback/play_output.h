@@ -45,6 +45,14 @@ class PlayOutput final : public PlayerOutput {
   // Returns false once the player should stop. Throws if an output has failed, or if access is
   // denied and there is neither a page nor a token file. Call it several times a second.
   [[nodiscard]] bool poll_outputs(TimePoint now);
+  void set_servers_unreachable(bool is_unreachable) {  // See ViewerMessages.
+    messages_.set_servers_unreachable(is_unreachable);
+  }
+  void set_stream_format(TrackFormat format) {
+    if (server_) server_->set_stream_format(format);
+  }
+  // Returns the argument for Player::set_suspended. Call it several times a second.
+  [[nodiscard]] bool poll_suspension(const DownlinkUse& downlink);
   // Writes all queued data. Throws if an output has failed.
   void finish_output();
   // The renditions of a CMAF stream that the HTTP clients have selected.
@@ -69,6 +77,7 @@ class PlayOutput final : public PlayerOutput {
   std::optional<TimePoint> end_deadline_;
   bool has_ended_ = false;
   bool is_cmaf_ = false;
+  bool is_suspended_ = false;
   bool exits_on_denial_;
   ViewerMessages messages_;
 };

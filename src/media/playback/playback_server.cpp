@@ -8,7 +8,6 @@
 #include "drivers/http/web_assets.h"
 #include "drivers/posix/clock.h"
 #include "media/cmaf_gateway/cors.h"
-#include "media/cmaf_gateway/manifest_responder.h"
 #include "media/playback/page_access.h"
 
 namespace fogrelay::playback {
@@ -16,24 +15,26 @@ namespace fogrelay::playback {
 PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
                                const cmaf_gateway::CdnOptions& cdn,
                                const std::optional<DevicePolicy>& device_policy,
-                               std::vector<std::string> allowed_origins)
+                               std::vector<std::string> allowed_origins, bool has_cdn_playlist)
     : server_({.address = address}),
       authorizer_{device_policy},
       allowed_origins_{std::move(allowed_origins)},
       status_{.max_rate = max_rate},
       cdn_proxy_{server_, cdn},
       gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
-      is_gateway_active_{!cdn.routes.empty()} {
+      has_cdn_route_{!cdn.routes.empty()},
+      has_cdn_playlist_{has_cdn_playlist} {
   if (authorizer_) {
     server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_device_request, this));
   } else {
     server_.set_interceptor([this](const http::HttpRequest& request, const auto& responder) {
       std::optional<http::HttpResponse> refusal = find_page_refusal(request, allowed_origins_);
       if (refusal) responder->send(std::move(*refusal));
-      return refusal || intercept_request(request, responder);
+      return refusal || intercept_request(request, responder, "");
     });
   }
   frame_source_.add_sink(page_service_);
+  hls_service_.set_redirect_sender(std::bind_front(&PlaybackServer::redirect_to_cdn, this));
   http::add_asset_routes(server_, "player/index.html");
   server_.add_route("GET", "/status.json", [this](const auto&) { return get_status_response(); });
   server_.add_async_route("GET", "/stream.ts", [this](const auto& request, const auto& responder) {
@@ -61,7 +62,7 @@ void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
 
 void PlaybackServer::play_cmaf_chunk(const PlayedChunk& chunk) {
   server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, false)] {
-    is_gateway_active_ = true;
+    format_ = TrackFormat::cmaf;
     const std::string previous_path = gateway_.get_manifest_path();
     gateway_.add_chunk(posix::get_monotonic_time(), owned_chunk->get_view());
     if (gateway_.get_manifest_path() == previous_path) return;
@@ -79,7 +80,10 @@ void PlaybackServer::report_held_chunk() {
 }
 
 void PlaybackServer::report_gap() {
-  server_.post([this] { gateway_.handle_gap(); });
+  server_.post([this] {
+    ++traffic_.gap_count;
+    gateway_.handle_gap();
+  });
 }
 
 void PlaybackServer::report_departure() {
@@ -90,6 +94,7 @@ void PlaybackServer::report_departure() {
 void PlaybackServer::count_chunk(const PlayedChunk& chunk) {
   server_.post(
       [this, fog_bytes = chunk.fog_bytes, edge_bytes = chunk.edge_bytes, delay = chunk.delay] {
+        traffic_.played_size += fog_bytes + edge_bytes;
         ++status_.played_count;
         status_.fog_bytes += fog_bytes;
         status_.edge_bytes += edge_bytes;
@@ -121,12 +126,30 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
     gateway_.set_denied(is_denied);
     status_.overflow_urls = overflow_urls;
     status_.cdn_max_rate = cdn_max_rate;
-    cdn_proxy_.set_max_rate(cdn_max_rate);
+    const Bitrate line_limit = subscription_policy_.get_cdn_rate_limit();
+    const bool is_line_shared = line_limit != Bitrate{};
+    cdn_proxy_.set_max_rate(is_line_shared ? line_limit : cdn_max_rate, is_line_shared);
     status_.message = message;
     status_.interruption = interruption;
     status_.overflow_url = overflow_url.value_or("");
     hls_service_.set_admission_wait(
         overflow_url ? std::optional(AdmissionWait{interruption, *overflow_url}) : std::nullopt);
+  });
+}
+
+void PlaybackServer::set_stream_format(TrackFormat format) {
+  server_.post([this, format] { format_ = format; });
+}
+
+void PlaybackServer::update_subscription(const DownlinkUse& downlink) {
+  server_.post([this, downlink] {
+    traffic_.served_size = gateway_.get_counters().served_size;
+    traffic_.cdn_size = cdn_proxy_.get_received_size();
+    traffic_.announced_cdn_size = cdn_proxy_.get_announced_size();
+    traffic_.has_client_left &= !broadcaster_.has_readers();
+    subscription_policy_.update_state(posix::get_monotonic_time(), traffic_, downlink);
+    const bool is_suspended = subscription_policy_.is_suspended();
+    if (!is_suspended_.exchange(is_suspended) && is_suspended) hls_service_.unlist_segments();
   });
 }
 
@@ -147,20 +170,39 @@ bool PlaybackServer::intercept_device_request(http::HttpRequest& request,
   const std::optional<std::string> base_path = authorizer_->authorize_request(
       posix::get_monotonic_time(), posix::get_wall_time(), request, responder);
   if (!base_path) return true;
+  if (intercept_request(request, responder, *base_path)) return true;
   const std::string& path = request.path;
-  if (is_gateway_active_ && path != "/status.json") {
-    cmaf_gateway::rebase_manifest_response(*base_path, request, responder);
-    return intercept_request(request, responder);
-  }
   if (path == "/stream.ts" || path == "/stream.m3u8" || path.starts_with("/hls/")) return false;
   responder->send({.status = 404, .body = "no such path\n"});
   return true;
 }
 
 // The source's paths may equal those of the other routes.
+bool PlaybackServer::is_gateway_request(const http::HttpRequest& request) const {
+  const std::string& path = request.path;
+  if (path == "/status.json") return false;
+  if (format_) return format_ == TrackFormat::cmaf;
+  // No edge has answered yet.
+  return has_cdn_route_ && path != "/stream.ts" && (path != "/stream.m3u8" || !has_cdn_playlist_);
+}
+
+void PlaybackServer::redirect_to_cdn(http::HttpResponse redirect,
+                                     std::shared_ptr<http::HttpResponder> responder) {
+  traffic_.has_client_left = true;
+  cdn_proxy_.find_working_url(status_.overflow_urls,
+                              [redirect = std::move(redirect),
+                               responder = std::move(responder)](const std::string& url) mutable {
+                                redirect.headers = {{"Location", url}};
+                                responder->send(std::move(redirect));
+                              });
+}
+
 bool PlaybackServer::intercept_request(const http::HttpRequest& request,
-                                       const std::shared_ptr<http::HttpResponder>& responder) {
-  if (!is_gateway_active_ || request.path == "/status.json") return false;
+                                       const std::shared_ptr<http::HttpResponder>& responder,
+                                       const std::string& base_path) {
+  ++traffic_.request_count;
+  traffic_.has_client_left &= request.path == "/status.json";
+  if (!is_gateway_request(request)) return false;
   if (request.target == "/" && request.method == "GET") {
     const std::string& path = gateway_.get_manifest_path();
     responder->send(
@@ -168,7 +210,7 @@ bool PlaybackServer::intercept_request(const http::HttpRequest& request,
                      ? status_.message + '\n'
                      : fmt::format("Open {} on this host in an HLS or DASH player.\n", path)});
   } else {
-    gateway_.handle_request(posix::get_monotonic_time(), request, responder);
+    gateway_.handle_request(posix::get_monotonic_time(), request, responder, base_path);
     const std::scoped_lock lock{track_mutex_};
     requested_track_ids_ = gateway_.list_requested_tracks();
   }
@@ -176,7 +218,7 @@ bool PlaybackServer::intercept_request(const http::HttpRequest& request,
 }
 
 void PlaybackServer::add_chunk(const std::shared_ptr<const OwnedChunk>& chunk) {
-  is_gateway_active_ = false;
+  format_ = TrackFormat::transport_stream;
   broadcaster_.add_chunk(posix::get_monotonic_time(), chunk);
   frame_source_.add_chunk(posix::get_monotonic_time(), posix::get_wall_time(), *chunk);
   hls_service_.answer_blocked_requests(posix::get_monotonic_time());
@@ -192,7 +234,7 @@ http::HttpResponse PlaybackServer::get_status_response() const {
   document["max_bitrate_kbps"] = status_.max_rate.bits_per_second / 1000;
   document["cdn_max_bitrate_kbps"] = status_.cdn_max_rate.bits_per_second / 1000;
   document["overflow_urls"] = status_.overflow_urls;
-  if (is_gateway_active_) {
+  if (format_ ? format_ == TrackFormat::cmaf : has_cdn_route_) {
     const cmaf_gateway::GatewayCounters& counters = gateway_.get_counters();
     document["gateway"] = {{"manifest_path", gateway_.get_manifest_path()},
                            {"served_count", counters.served_count},

@@ -7,6 +7,7 @@
 #include "drivers/http/http_server.h"
 #include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/gateway.h"
+#include "media/cmaf_gateway/subscription_policy.h"
 #include "media/playback/device_authorizer.h"
 #include "media/playback/hls/hls_service.h"
 #include "media/playback/page/page_service.h"
@@ -22,7 +23,7 @@ class PlaybackServer {
   // the stream, and only to devices with a valid token. Without it, find_page_refusal applies.
   PlaybackServer(const Address& address, Bitrate max_rate, const cmaf_gateway::CdnOptions& cdn,
                  const std::optional<DevicePolicy>& device_policy,
-                 std::vector<std::string> allowed_origins);
+                 std::vector<std::string> allowed_origins, bool has_cdn_playlist);
   ~PlaybackServer() { server_.stop(); }
 
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
@@ -36,6 +37,10 @@ class PlaybackServer {
   void report_skip();
   void end_match();
   void set_messages(TimePoint now, const ViewerMessages& messages);
+  void set_stream_format(TrackFormat format);  // Of the catalog, which can precede any chunk.
+  // Call it several times a second, unless another output needs the stream. See SubscriptionPolicy.
+  void update_subscription(const DownlinkUse& downlink);
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   // Call it several times a second, so that blocked HLS requests time out.
   void expire_requests();
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
@@ -63,7 +68,10 @@ class PlaybackServer {
   [[nodiscard]] bool intercept_device_request(http::HttpRequest& request,
                                               std::shared_ptr<http::HttpResponder>& responder);
   [[nodiscard]] bool intercept_request(const http::HttpRequest& request,
-                                       const std::shared_ptr<http::HttpResponder>& responder);
+                                       const std::shared_ptr<http::HttpResponder>& responder,
+                                       const std::string& base_path);
+  [[nodiscard]] bool is_gateway_request(const http::HttpRequest& request) const;
+  void redirect_to_cdn(http::HttpResponse redirect, std::shared_ptr<http::HttpResponder> responder);
   void add_chunk(const std::shared_ptr<const OwnedChunk>& chunk);
   [[nodiscard]] http::HttpResponse get_status_response() const;
 
@@ -79,9 +87,14 @@ class PlaybackServer {
   Status status_;
   cmaf_gateway::CdnProxy cdn_proxy_;
   cmaf_gateway::Gateway gateway_;
+  cmaf_gateway::ClientTraffic traffic_;
+  cmaf_gateway::SubscriptionPolicy subscription_policy_;
+  std::optional<TrackFormat> format_;
+  bool has_cdn_route_;
+  bool has_cdn_playlist_;
+  std::atomic<bool> is_suspended_ = false;  // These are for the player's thread too.
   mutable std::mutex track_mutex_;
-  std::vector<TrackId> requested_track_ids_;  // A copy of the gateway's, for the player's thread.
-  bool is_gateway_active_;                    // Before the first chunk, if a CDN is configured.
+  std::vector<TrackId> requested_track_ids_;  // A copy of the gateway's.
 };
 
 }  // namespace fogrelay::playback

@@ -15,6 +15,7 @@ class TsBroadcaster {
   // behind. Browsers need that: their decoders must be restarted at such a point.
   void add_reader(TimePoint now, http::HttpResponder& responder, bool ends_at_gap);
   void add_chunk(TimePoint now, const std::shared_ptr<const OwnedChunk>& chunk);
+  [[nodiscard]] bool has_readers() const { return !readers_.empty(); }
   // Each response ends with a whole frame, and continues at a keyframe.
   void end_match();
   void handle_timeout(TimePoint now);  // Call it several times a second.

@@ -7,6 +7,7 @@
 #include "base/stream/notice_text.h"
 #include "base/stream/overflow_url.h"
 #include "wire/denial.h"
+#include "wire/overflow_url.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -37,12 +38,13 @@ ViewerMessages::ViewerMessages(std::span<const std::string> edge_names,
 }
 
 void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
-  const bool is_video_missing = lacks_video(chunk);
+  const bool is_video_missing = chunk.format == TrackFormat::transport_stream && lacks_video(chunk);
   // Some chunks still play while the player is starved.
   std::erase_if(interruptions_, [&](const auto& entry) {
     return entry.first != Cause::starved && (entry.first != Cause::silence || !is_video_missing);
   });
-  denial_deadline_ = infinite_future;
+  chunk_time_ = now;
+  playlist_time_ = denial_deadline_ = infinite_future;
   if (!is_waiting_) overflow_time_ = infinite_future;
   if (is_video_missing) return;
   silence_deadline_ = now + silence_timeout;
@@ -53,6 +55,14 @@ void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
 }
 
 void ViewerMessages::handle_held_chunk(TimePoint now) { silence_deadline_ = now + silence_timeout; }
+
+void ViewerMessages::handle_suspension() {
+  last_message_ =
+      "Playing from the CDN. The stream is paused, so that the connection does not carry it twice.";
+  interruptions_ = {{Cause::waiting, last_message_}};
+  is_stopped_ = true;
+  spdlog::info("{}", last_message_);
+}
 
 bool ViewerMessages::lacks_video(const PlayedChunk& chunk) {
   const containers::Program& program = tracker_.get_program();
@@ -142,6 +152,14 @@ void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::stri
 }
 
 void ViewerMessages::handle_timeout(TimePoint now) {
+  // The origins are down, or nobody can report the next match. A packager needs those servers too.
+  const bool needs_playlist =
+      interruptions_.contains(Cause::ended)
+          ? are_servers_unreachable_
+          : interruptions_.contains(Cause::silence) && now - chunk_time_ >= silence_timeout;
+  playlist_time_ = needs_playlist && !fallback_.playlist_urls.empty()
+                       ? std::min(playlist_time_, now + fallback_.delay)
+                       : infinite_future;
   if (now < silence_deadline_) {
     return;
   }
@@ -156,15 +174,19 @@ void ViewerMessages::handle_timeout(TimePoint now) {
 }
 
 std::optional<std::string> ViewerMessages::get_overflow_url(TimePoint now) const {
-  if (now < overflow_time_) return std::nullopt;
+  if (now < std::min(overflow_time_, playlist_time_)) return std::nullopt;
   const std::vector<std::string> urls = list_overflow_urls(now);
   return urls.empty() ? "" : urls.front();
 }
 
 std::vector<std::string> ViewerMessages::list_overflow_urls(TimePoint now) const {
-  if (now < overflow_time_) return {};
+  if (now < std::min(overflow_time_, playlist_time_)) return {};
   std::vector<std::string> urls = fallback_.playlist_urls;
-  if (!overflow_url_.empty()) urls.insert(urls.begin(), overflow_url_);
+  if (now < overflow_time_ || overflow_url_.empty()) return urls;
+  // Only an edge renews a signed URL.
+  const bool will_expire =
+      interruptions_.contains(Cause::unreachable) && parse_signed_path(overflow_url_);
+  urls.insert(will_expire ? urls.end() : urls.begin(), overflow_url_);
   return urls;
 }
 

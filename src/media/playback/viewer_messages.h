@@ -23,6 +23,9 @@ class ViewerMessages {
   void handle_held_chunk(TimePoint now);  // See PlayerOutput::report_held_chunk.
   void handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
   void handle_timeout(TimePoint now);  // Call it several times a second.
+  // With Player::are_servers_unreachable, which no notice reports between two matches.
+  void set_servers_unreachable(bool is_unreachable) { are_servers_unreachable_ = is_unreachable; }
+  void handle_suspension();  // See Player::set_suspended. The next admission or wait ends it.
 
   [[nodiscard]] const std::string& get_last_message() const { return last_message_; }
   // Why no chunk is played at present. Empty if no cause is known.
@@ -32,7 +35,7 @@ class ViewerMessages {
   // Set while the player waits for admission, once the other edges have had time to admit it, and
   // in an outage if a CDN is known. The value is the first of list_overflow_urls, or empty.
   [[nodiscard]] std::optional<std::string> get_overflow_url(TimePoint now) const;
-  // The edges' overflow URL, and then the configured ones. Empty unless get_overflow_url is set.
+  // The preferred one first. Empty unless get_overflow_url is set.
   [[nodiscard]] std::vector<std::string> list_overflow_urls(TimePoint now) const;
   // The operator's present limit on the CDN. Zero: none.
   [[nodiscard]] Bitrate get_cdn_max_rate() const {
@@ -61,10 +64,13 @@ class ViewerMessages {
   CdnFallback fallback_;
   std::string overflow_url_;
   TimePoint overflow_time_ = infinite_future;
+  TimePoint playlist_time_ = infinite_future;  // From then on, only fallback_'s URLs are of use.
+  TimePoint chunk_time_ = infinite_past;
   TimePoint silence_deadline_ = infinite_future;
   TimePoint denial_deadline_ = infinite_future;
   bool is_denial_final_ = false;  // Of the latest denial.
   bool is_waiting_ = false;
+  bool are_servers_unreachable_ = false;
   bool is_stopped_ = false;  // The next chunk is announced.
 };
 

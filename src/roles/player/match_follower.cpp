@@ -43,7 +43,7 @@ class MatchFollower final : public Player, PlayerOutput {
     log_.advance_time(now);
     if (has_new_account_) try_change_account(now);
     query_index(now);
-    if (now < restart_time_) return;
+    if (is_suspended_ || now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
     if (std::exchange(is_session_obsolete_, false)) return end_session(now);
@@ -60,7 +60,7 @@ class MatchFollower final : public Player, PlayerOutput {
     if (has_new_account_ && (restart_time_ || !reconnect_deadline_)) return TimePoint{};
     const TimePoint timeout = restart_time_.value_or(
         std::min(session_->get_next_timeout(), reconnect_deadline_.value_or(infinite_future)));
-    return std::min({timeout, log_.get_next_timeout(),
+    return std::min({is_suspended_ ? infinite_future : timeout, log_.get_next_timeout(),
                      needs_index_queries() ? index_query_time_ : infinite_future});
   }
   [[nodiscard]] bool can_defer_input() const override {
@@ -95,6 +95,14 @@ class MatchFollower final : public Player, PlayerOutput {
   void set_sites(const ClusterInfo& cluster) override { session_->set_sites(cluster); }
   [[nodiscard]] bool are_servers_unreachable() const override {
     return session_->are_servers_unreachable();
+  }
+  void set_suspended(TimePoint now, bool is_suspended) override {
+    if (std::exchange(is_suspended_, is_suspended) || !is_suspended || restart_time_) return;
+    log_.advance_time(now);
+    replace_suspended_session(now);
+  }
+  [[nodiscard]] DownlinkUse get_downlink_use() const override {
+    return restart_time_ ? DownlinkUse{} : session_->get_downlink_use();
   }
 
  private:
@@ -194,6 +202,7 @@ class MatchFollower final : public Player, PlayerOutput {
   bool has_ended_ = false;                       // As last reported.
   bool is_session_obsolete_ = false;
   bool is_rejoin_denied_ = false;
+  bool is_suspended_ = false;    // restart_time_ is then set.
   std::string repeated_denial_;  // The detail of the notice that has set is_rejoin_denied_.
   Bytes previous_lease_;
   std::optional<TimePoint> restart_time_;            // Set while session_ is shut down.

@@ -230,6 +230,13 @@ class PlayerImpl final : public Session {
   [[nodiscard]] bool are_servers_unreachable() const override {
     return notices_.are_servers_unreachable();
   }
+  [[nodiscard]] DownlinkUse get_downlink_use() const override {
+    const CatalogTrack* track = find_track(get_catalog(), timeline_.get_stream().get_track_id());
+    const std::optional<Bitrate> rate = link_.get_rate();
+    if (!lease_.is_active() || track == nullptr || !rate) return {};
+    return {*rate, Bitrate::from_bytes_per_second(rate->get_bytes_per_second() *
+                                                  link_.get_load(track->mean_rate))};
+  }
   [[nodiscard]] bool is_channel_stale(TimePoint now) const override {
     const PlaybackCounters& counters = timeline_.get_counters();
     return !is_stopped_ && counters.played_count + counters.skipped_count > 0 &&

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/node.h"
+#include "base/stream/downlink_use.h"
 #include "base/stream/player_output.h"
 #include "roles/player/chunks/shared_chunk.h"
 #include "wire/catalog.h"
@@ -55,6 +56,10 @@ class Player : public Node {
   virtual void set_sites(const ClusterInfo& cluster) = 0;
   // Also holds between two matches, when PlayerNotice::servers_unreachable is not reported.
   [[nodiscard]] virtual bool are_servers_unreachable() const = 0;
+  // For a host that plays from its CDN. A suspended player has left its session, as at an exit from
+  // the rollout, but gives no notice and asks for no admission. Afterwards it joins again.
+  virtual void set_suspended(TimePoint /*now*/, bool /*is_suspended*/) {}
+  [[nodiscard]] virtual DownlinkUse get_downlink_use() const { return {}; }
 };
 
 // Starts to join at its first timeout. is_ready(): it has played a chunk.

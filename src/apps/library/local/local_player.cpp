@@ -7,7 +7,6 @@
 #include "apps/library/local/local_output.h"
 #include "apps/library/player_handle.h"
 #include "base/random.h"
-#include "base/stream/overflow_url.h"
 #include "drivers/portable/client_loop.h"
 #include "drivers/portable/clock.h"
 #include "drivers/portable/name_resolver.h"
@@ -28,16 +27,7 @@ std::string check_token(std::string token) {
   return token;
 }
 
-std::string read_cdn_url(const char* text) {
-  std::string url = text == nullptr ? "" : text;
-  if (url.ends_with('/')) url.pop_back();
-  if (!url.empty() &&
-      (!is_http_url(url) || url.find_first_of("/?#", url.find("//") + 2) != std::string::npos)) {
-    throw std::invalid_argument(
-        "cdn_url: expected https://HOST[:PORT] or http://HOST[:PORT], without a path");
-  }
-  return url;
-}
+CdnUrl read_cdn_url(const char* text) { return parse_cdn_url(text == nullptr ? "" : text); }
 
 player::PlayerConfig read_player_config(const fogrelay_options& options,
                                         portable::ClientLoop& loop) {
@@ -56,7 +46,7 @@ player::PlayerConfig read_player_config(const fogrelay_options& options,
   }
   config.max_rate = {1000ULL * options.max_bitrate_kbps};
   config.is_edge_only = options.is_edge_only != 0;
-  config.has_cdn = !read_cdn_url(options.cdn_url).empty();
+  config.has_cdn = !read_cdn_url(options.cdn_url).origin.empty();
   return config;
 }
 
@@ -65,7 +55,8 @@ LocalOutputOptions read_output_options(const fogrelay_options& options,
   LocalOutputOptions result{.cdn_url = read_cdn_url(options.cdn_url),
                             .cdn_fallback = playback::create_cdn_fallback(
                                 config.cluster->settings, config.stream_name,
-                                Random{generate_system_seed()}.generate_fraction())};
+                                Random{generate_system_seed()}.generate_fraction()),
+                            .has_data_callback = options.callbacks.handle_data != nullptr};
   for (const Site& site : config.cluster->sites) {
     result.edge_names.push_back(site.edge_hosts.empty() ? format_address(site.edge)
                                                         : site.edge_hosts.front());
@@ -122,6 +113,11 @@ class LocalPlayer final : public fogrelay_player, private PlayerOutput {
 
   void handle_timeout(TimePoint now) {
     callbacks_.handle_timeout(now);
+    if (const CatalogStream* stream = find_stream(player_->get_catalog(), config_.stream_name))
+      output_.set_stream_format(stream->format);
+    output_.set_servers_unreachable(player_->are_servers_unreachable());
+    player_->set_suspended(
+        now, output_.poll_suspension(portable::get_monotonic_time(), player_->get_downlink_use()));
     output_.handle_timeout(portable::get_monotonic_time());
     const Bitrate rate = cmaf_gateway::select_max_rate(
         player_->get_catalog(), output_.list_requested_tracks(), config_.max_rate);

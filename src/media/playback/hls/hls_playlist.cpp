@@ -84,6 +84,11 @@ void HlsPlaylist::end_playlist() {
   has_ended_ = true;
 }
 
+void HlsPlaylist::unlist_segments() {
+  end_segment();
+  first_listed_index_ = complete_segment_count_;
+}
+
 void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
   if (!follows_grid_ && is_segment_open_ && !can_extend_segment(part.duration)) {
     end_segment();

@@ -78,6 +78,8 @@ class HlsPlaylist {
   void number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence,
                            std::uint64_t name_tag = 0);
   void end_playlist();
+  // Ends the current segment, and lists only later ones.
+  void unlist_segments();
 
   // True if the latest complete segment, and any later one, has `rendition`.
   [[nodiscard]] bool has_rendition(const RenditionName& rendition) const;

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration max_blocking_timeout = 25s;
 // While the player waits for admission. A short wait then does not fail a request.
 constexpr Duration admission_wait_timeout = 3s;
+constexpr std::size_t max_polling_client_count = 256;
 
 // Parses "<prefix><decimal number><suffix>".
 std::optional<std::uint64_t> parse_index(std::string_view text, std::string_view prefix = {},
@@ -40,6 +43,10 @@ http::HttpResponse create_media_response(std::vector<http::SharedBytes> blocks) 
   return {.content_type = "video/mp4", .body_blocks = std::move(blocks)};
 }
 
+std::pair<Address, std::string> identify_client(const http::HttpRequest& request) {
+  return {{.ip = request.client_address.ip}, request.get_header("user-agent").value_or("")};
+}
+
 MediaVariant get_media_variant(const http::HttpRequest& request) {
   if (request.query.contains("start")) {
     return MediaVariant::start;
@@ -56,12 +63,16 @@ http::HttpResponse create_playlist_response(std::string text) {
 void HlsService::handle_playlist_request(TimePoint now, const http::HttpRequest& request,
                                          std::shared_ptr<http::HttpResponder> responder) {
   const bool is_blocking_reload = request.query.contains("_HLS_msn");
+  const ClientId client_id = identify_client(request);
+  std::erase_if(reload_times_,
+                [&](const auto& entry) { return !is_polling_client(now, entry.first); });
   block_playlist_request(now, request, std::move(responder), [=, this] {
-    const bool can_be_reload = is_blocking_reload || has_polling_client(now);
+    const bool can_be_reload = is_blocking_reload || is_polling_client(now, client_id);
     if (packager_.get_presentation().tracks.audio.size() > 1 && !can_be_reload) {
       return get_multivariant_playlist("hls/");
     }
-    last_reload_time_ = is_blocking_reload ? last_reload_time_ : now;
+    if (!is_blocking_reload && (can_be_reload || reload_times_.size() < max_polling_client_count))
+      reload_times_[client_id] = now;
     return get_media_playlist(main_rendition, "hls/");
   });
 }
@@ -75,8 +86,9 @@ void HlsService::handle_entry_request(TimePoint now,
 }
 
 // The kind of playlist must not change for a client that is reloading it.
-bool HlsService::has_polling_client(TimePoint now) const {
-  return now < last_reload_time_ + (3s * playlist_.get_target_duration());
+bool HlsService::is_polling_client(TimePoint now, const ClientId& client_id) const {
+  const TimePoint* time = find_value(reload_times_, client_id);
+  return time != nullptr && now < *time + (3s * playlist_.get_target_duration());
 }
 
 void HlsService::handle_media_request(TimePoint now, std::string_view path,
@@ -144,8 +156,9 @@ void HlsService::block_playlist_request(TimePoint now, const http::HttpRequest& 
     return;
   }
   const bool is_entry_point = request.path == "/stream.m3u8" && !segment_text;
+  const ClientId client_id = identify_client(request);
   block_request(now, std::move(responder), [=, this]() -> std::optional<http::HttpResponse> {
-    if (is_entry_point && admission_wait_ && !has_polling_client(now)) {
+    if (is_entry_point && admission_wait_ && !is_polling_client(now, client_id)) {
       return get_overflow_redirect();
     }
     if (!playlist_.has_complete_segment() || (!is_past && !playlist_.has_ended() &&
@@ -219,7 +232,9 @@ bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request
   } else if (!response && (now >= request.deadline || playlist_.has_ended())) {
     response = {.status = 503, .body = source_.explain_missing_output() + "\n"};
   }
-  if (response) {
+  if (response && response->status == 307 && send_redirect_) {
+    send_redirect_(std::move(*response), request.responder);
+  } else if (response) {
     request.responder->send(std::move(*response));
   }
   return response.has_value();

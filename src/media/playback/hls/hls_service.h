@@ -24,6 +24,9 @@ struct AdmissionWait {
   std::string overflow_url;  // Empty, or is_http_url().
 };
 
+using RedirectSender = std::function<void(http::HttpResponse redirect,
+                                          std::shared_ptr<http::HttpResponder> responder)>;
+
 [[nodiscard]] http::HttpResponse create_playlist_response(std::string text);
 
 // Runs on the HTTP server's thread.
@@ -56,6 +59,10 @@ class HlsService {
   void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.
   void set_admission_wait(std::optional<AdmissionWait> wait) { admission_wait_ = std::move(wait); }
+  // `sender` then sends those redirects, and may change their target.
+  void set_redirect_sender(RedirectSender sender) { send_redirect_ = std::move(sender); }
+  // The next client waits for a new segment. Call it while no client plays.
+  void unlist_segments() { playlist_.unlist_segments(); }
 
   [[nodiscard]] DateRanges& get_date_ranges() { return playlist_.get_date_ranges(); }
   [[nodiscard]] const HlsPlaylist& get_playlist() const { return playlist_; }
@@ -63,6 +70,7 @@ class HlsService {
 
  private:
   using ResponseGetter = std::function<std::optional<http::HttpResponse>()>;  // nullopt: not ready.
+  using ClientId = std::pair<Address, std::string>;  // Without the port, and its User-Agent.
   struct BlockedRequest {
     TimePoint start_time;
     TimePoint deadline;
@@ -70,7 +78,7 @@ class HlsService {
     std::shared_ptr<http::HttpResponder> responder;
   };
 
-  [[nodiscard]] bool has_polling_client(TimePoint now) const;
+  [[nodiscard]] bool is_polling_client(TimePoint now, const ClientId& client_id) const;
   [[nodiscard]] bool try_answer_request(TimePoint now, const BlockedRequest& request) const;
   [[nodiscard]] std::optional<http::HttpResponse> get_overflow_redirect() const;
   void block_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder,
@@ -88,7 +96,8 @@ class HlsService {
   std::optional<AdmissionWait> admission_wait_;
   HlsPlaylist playlist_{/*follows_grid=*/ladder_.grid != nullptr};
   HlsPackager packager_{playlist_, ladder_.grid};
-  TimePoint last_reload_time_ = infinite_past;  // Of /stream.m3u8 as a media playlist.
+  RedirectSender send_redirect_;
+  std::map<ClientId, TimePoint> reload_times_;  // Of /stream.m3u8 as a media playlist.
   std::vector<BlockedRequest> blocked_requests_;
 };
 

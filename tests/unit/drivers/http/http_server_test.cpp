@@ -157,6 +157,7 @@ TEST_F(HttpServerTest, AnswersEachErrorWithItsStatus) {
   EXPECT_THAT(get_response("GET /missing"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(get_response("GET /assets/../package.json"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(get_response("GET /echo"), HasSubstr("Allow: POST"));
+  EXPECT_THAT(get_response("GET /missing[1]?a=b|{c}"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(get_response("GET /%zz"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(get_response("not a request"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(get_response("GET /" + std::string(2000, 'a')), StartsWith("HTTP/1.1 431"));

@@ -29,15 +29,17 @@ class GatewayTest : public testing::Test, private CdnForwarder {
     add_records({{RecordKind::document, derive_object_id(name), 0, body, /*is_last=*/true}});
   }
 
-  // The body, "CDN" or "waiting".
+  // The body, "CDN", "waiting" or the status.
   std::string request_object(const std::string& target) {
     const auto responder = std::make_shared<playback::RecordingResponder>();
     gateway.handle_request(now, {.method = "GET", .target = target}, responder);
     if (!responder->response) return "waiting";
-    return responder->response->status == 200 ? responder->get_body() : "404";
+    return responder->response->status == 200 ? responder->get_body()
+                                              : std::to_string(responder->response->status);
   }
 
   bool has_cdn = true;
+  bool has_cdn_failure = false;
   TimePoint now{100s};
   Gateway gateway{*this, {}, TimePoint{}};
 
@@ -48,6 +50,7 @@ class GatewayTest : public testing::Test, private CdnForwarder {
   bool forward_request(const http::HttpRequest& /*request*/,
                        std::shared_ptr<http::HttpResponder> responder,
                        std::optional<UrlRewrite> /*rewrite*/, ResponsePrefix /*prefix*/) override {
+    if (has_cdn_failure) throw std::runtime_error("no thread");
     if (has_cdn) responder->send({.body = "CDN"});
     return has_cdn;
   }
@@ -105,6 +108,17 @@ TEST_F(GatewayTest, WithoutACdnOrARunIdAnEarlierObjectIsServedOnlyDuringTheOutag
   EXPECT_EQ(request_object("/1.m4s"), "earlier");
   describe_source(0);
   EXPECT_EQ(request_object("/1.m4s"), "404");
+}
+
+TEST_F(GatewayTest, ExceptionFailsOnlyItsRequest) {
+  add_records({{RecordKind::announcement, derive_object_id("/1.m4s"), 0, to_byte_view("/1.m4s")}});
+  const auto responder = std::make_shared<playback::RecordingResponder>();
+  gateway.handle_request(now, {.method = "GET", .target = "/1.m4s"}, responder);
+  has_cdn_failure = true;
+  gateway.handle_silence(now);
+  EXPECT_EQ(responder->response.value().status, 500);
+  add_object("/2.m4s", "stored");
+  EXPECT_EQ(request_object("/2.m4s"), "stored");
 }
 
 }  // namespace

@@ -439,7 +439,7 @@ TEST_P(NumberedSourceTest, AbsoluteLocationIsDescribedForTheGateway) {
   };
   start_stream();
   EXPECT_EQ(store.get_source().absolute_url_prefix, "http://source");
-  const cmaf_gateway::UrlRewrite rewrite{"http://source/", "http://gateway/"};
+  const cmaf_gateway::UrlRewrite rewrite{"http://source", "http://gateway"};
   EXPECT_THAT(rewrite.rewrite_urls(store.find_document("/live.mpd")->content),
               HasSubstr("<Location>http://gateway/live.mpd<"));
 }

@@ -120,6 +120,16 @@ TEST_F(HlsServiceTest, AClientThatReloadsTheMediaPlaylistIsNotRedirected) {
   EXPECT_EQ(request_playlist()->get_body(), playlist);
 }
 
+TEST_F(HlsServiceTest, AnotherDeviceIsRedirectedWhileOneReloads) {
+  add_frames(45);
+  service.set_admission_wait(AdmissionWait{.overflow_url = "https://cdn.example/"});
+  EXPECT_EQ(request_playlist()->response.value().status, 200);
+  const auto request = std::make_shared<RecordingResponder>();
+  service.handle_playlist_request({}, {.path = "/stream.m3u8", .client_address = {.ip = {1}}},
+                                  request);
+  EXPECT_EQ(request->response.value().status, 307);
+}
+
 TEST_F(HlsServiceTest, ANewClientOfAWaitingViewerDoesNotGetThePreviousMatch) {
   add_frames(45);
   service.set_admission_wait(AdmissionWait{.message = "Waiting."});

@@ -107,6 +107,60 @@ TEST(ViewerMessagesTest, OutageOffersTheCdnsAfterThePlayersDelayAndUntilAChunkPl
   EXPECT_EQ(messages.get_cdn_max_rate(), Bitrate{});
 }
 
+class CdnOfferTest : public testing::Test {
+ protected:
+  CdnOfferTest() {
+    messages.set_cdn_fallback({.playlist_urls = public_urls, .delay = 1s});
+    messages.handle_chunk(TimePoint{0s});
+  }
+
+  // After the timeouts of the first 10 s from `start_time`.
+  std::vector<std::string> list_later_urls(TimePoint start_time) {
+    for (TimePoint now = start_time; now < start_time + 10s; now += 100ms)
+      messages.handle_timeout(now);
+    return messages.list_overflow_urls(start_time + 10s);
+  }
+
+  std::vector<std::string> public_urls{"https://public/"};
+  std::string signed_url = "https://cdn/signed/1-" + std::string(32, '0') + "/main/index.m3u8";
+  ViewerMessages messages{{}};
+};
+
+TEST_F(CdnOfferTest, SignedUrlGoesFirstOnlyWhileAnEdgeCanRenewIt) {
+  messages.handle_notice(TimePoint{1s}, PlayerNotice::waiting, signed_url);
+  EXPECT_THAT(list_later_urls(TimePoint{1s}), testing::ElementsAre(signed_url, public_urls[0]));
+  messages.handle_notice(TimePoint{20s}, PlayerNotice::servers_unreachable, "");
+  EXPECT_THAT(list_later_urls(TimePoint{20s}), testing::ElementsAre(public_urls[0], signed_url));
+}
+
+TEST_F(CdnOfferTest, OutageOfTheOriginsOffersThePublicUrlsUntilAChunkPlays) {
+  EXPECT_EQ(list_later_urls(TimePoint{0s}), public_urls);
+  messages.handle_chunk(TimePoint{10s});
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{10s}), std::nullopt);
+}
+
+TEST_F(CdnOfferTest, BreakOffersThePublicUrlsOnlyWhileNoEdgeAnswers) {
+  messages.handle_notice(TimePoint{1s}, PlayerNotice::ended, "");
+  EXPECT_THAT(list_later_urls(TimePoint{1s}), testing::IsEmpty());
+  messages.set_servers_unreachable(true);
+  EXPECT_EQ(list_later_urls(TimePoint{20s}), public_urls);
+  messages.set_servers_unreachable(false);
+  EXPECT_THAT(list_later_urls(TimePoint{40s}), testing::IsEmpty());
+}
+
+TEST(ViewerMessagesTest, CmafRecordsAreNotParsedAsMpegTs) {
+  containers::TsBuilder builder;
+  ViewerMessages messages({});
+  messages.handle_chunk(TimePoint{0s},
+                        {.payload = builder.build_video(0, containers::h264_keyframe),
+                         .preamble = builder.build_tables(),
+                         .format = TrackFormat::cmaf});
+  messages.handle_chunk(TimePoint{3s},
+                        {.payload = builder.build_audio(0), .format = TrackFormat::cmaf});
+  messages.handle_timeout(TimePoint{4s});
+  EXPECT_EQ(messages.get_interruption(), "");
+}
+
 TEST(ViewerMessagesTest, CdnUrlWithoutAStreamNameServesOnlyTheFirstStream) {
   const Settings settings{.cdn_playlist_url = "https://a/i.m3u8",
                           .backup_cdn_playlist_url = "https://b/{stream}/i.m3u8"};

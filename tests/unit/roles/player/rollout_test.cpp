@@ -96,6 +96,21 @@ TEST_F(RolloutTest, ReturnWithinTheGracePeriodSkipsNothing) {
   for (TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
 }
 
+TEST_F(RolloutTest, SuspendedPlayerLeavesAndReturnsWithoutASkip) {
+  add_players();
+  for (const Duration duration : {2s, 40s}) {
+    auto& player = dynamic_cast<Player&>(*players.front()->node);
+    player.set_suspended(cluster.get_time(), true);
+    EXPECT_FALSE(list_active_players().contains(players.front()));
+    cluster.run_for(duration);
+    EXPECT_FALSE(list_active_players().contains(players.front()));
+    player.set_suspended(cluster.get_time(), false);
+    cluster.run_for(3s);
+    EXPECT_TRUE(list_active_players().contains(players.front()));
+  }
+  EXPECT_EQ(players.front()->skipped_count, 0);
+}
+
 TEST_F(RolloutTest, AdmittedPlayerKnowsTheOverflowUrlWhenAllEdgesStop) {
   TestNode& player = cluster.add_player();
   cluster.run_for(5s);
