@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 import shutil
 import tomllib
 from pathlib import Path
@@ -63,6 +64,17 @@ class Deployment:
 @pytest.fixture
 def deployment(tmp_path):
     return Deployment(tmp_path)
+
+
+def replace_key_file(key_directory: Path, name: str) -> str:
+    """Writes another valid version of the file, and returns it."""
+    text = secrets.token_hex(32) + "\n"
+    if name == "viewer_token_public_key":
+        options = ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]
+        private_key = run_command("openssl", "genpkey", *options).stdout
+        text = run_command("openssl", "pkey", "-pubout", input=private_key).stdout
+    (key_directory / name).write_text(text)
+    return text
 
 
 def stage_keys(cluster):
@@ -203,15 +215,88 @@ def test_only_the_first_of_two_rotations_reaches_the_machines(deployment, tmp_pa
 def test_backup_does_not_replace_a_key_file_that_has_changed_since(deployment, tmp_path, name):
     deployment.deploy_machines(origin_ips=SITE_IPS[:1])
     backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
-    (deployment.cluster / "keys" / name).write_text("second")
+    second_text = replace_key_file(deployment.cluster / "keys", name)
     deployment.run_script("copy-keys")
     result = deployment.run_script(cluster=backup, check=False)
     assert result.returncode == 1 and name in result.stderr
-    assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == "second"
-    for text in ("second", "third"):
+    assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == second_text
+    for text in (second_text, replace_key_file(tmp_path, name)):
         (backup / "keys" / name).write_text(text)
         deployment.run_script(cluster=backup)
         assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == text
+
+
+@pytest.mark.parametrize("script_name", ["deploy", "copy-keys"])
+@pytest.mark.parametrize("runs_configure", [False, True])
+def test_restore_does_not_replace_the_signing_seed_of_a_rotation(
+    deployment: Deployment, tmp_path: Path, script_name: str, runs_configure: bool
+) -> None:
+    deployment.deploy_machines()
+    key_directory = deployment.cluster / "keys"
+    installed_directory = tmp_path / "etc" / ORIGIN_IPS[0] / "fogrelay" / "keys"
+    backup = shutil.copytree(key_directory, tmp_path / "backup")
+    stage_keys(deployment.cluster)
+    deployment.run_script("copy-keys")
+    seed_text = (installed_directory / "signing_seed").read_text()
+    shutil.copytree(backup, key_directory, dirs_exist_ok=True)
+    error_text = deployment.run_script(script_name, check=False).stderr
+    assert "cluster_secret is newer" in error_text and "signing_seed is newer" in error_text
+
+    shutil.copy(installed_directory / "cluster_secret", key_directory)
+    if runs_configure:
+        assert deployment.run_configure(check=False).returncode == 1
+    assert deployment.run_script(script_name, check=False).returncode == 1
+    assert (installed_directory / "signing_seed").read_text() == seed_text
+    shutil.copy(installed_directory / "signing_seed", key_directory)
+    deployment.deploy_machines()
+
+
+@pytest.mark.parametrize("name", ["viewer_token_public_key", "signing_seed", "pull_secret"])
+def test_key_file_with_which_a_server_cannot_start_is_not_installed(
+    deployment: Deployment, name: str
+) -> None:
+    deployment.deploy_machines(origin_ips=SITE_IPS[:1])
+    text = deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}")
+    (deployment.cluster / "keys" / name).write_text("")
+    result = deployment.run_script("copy-keys", check=False)
+    assert result.returncode == 1 and "could not start" in result.stderr
+    assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == text
+
+
+def test_version_of_a_machine_that_was_off_does_not_count_as_newer(
+    deployment: Deployment, tmp_path: Path
+) -> None:
+    name, key_directory = "viewer_token_public_key", deployment.cluster / "keys"
+    deployment.deploy_machines()
+    backup = shutil.copytree(key_directory, tmp_path / "backup")
+    second_text = replace_key_file(key_directory, name)
+    deployment.run_script()
+    deployment.get_off_path(SITE_IPS[1]).touch()
+    third_text = replace_key_file(key_directory, name)
+    assert deployment.run_script(check=False).returncode == 75
+    deployment.get_off_path(SITE_IPS[1]).unlink()
+
+    shutil.copytree(backup, key_directory, dirs_exist_ok=True)
+    (key_directory / name).write_text(second_text)
+    assert "is newer" in deployment.run_script(check=False).stderr
+    shutil.copytree(backup, key_directory, dirs_exist_ok=True)
+    (key_directory / name).write_text(third_text)
+    deployment.run_script()
+    assert deployment.read_file(SITE_IPS[1], f"fogrelay/keys/{name}") == third_text
+
+
+def test_backup_does_not_replace_a_renewed_key_that_the_operator_has_added(
+    deployment: Deployment, tmp_path: Path
+) -> None:
+    deployment.run_configure()
+    path = deployment.cluster / "machines" / SITE_IPS[0] / "keys" / "edge-key.pem"
+    path.write_text("first")
+    deployment.run_script()
+    backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
+    path.write_text("second")
+    deployment.run_script()
+    assert "edge-key.pem is newer" in deployment.run_script(cluster=backup, check=False).stderr
+    assert deployment.read_file(SITE_IPS[0], "fogrelay/keys/edge-key.pem") == "second"
 
 
 def test_backup_does_not_replace_a_newer_key_file_of_a_role_that_moves(deployment, tmp_path):
@@ -260,6 +345,12 @@ def test_failed_configure_is_not_deployed_and_its_advice_is_kept(deployment):
     assert "configure` failed" in deployment.run_script(check=False).stderr
     assert "buffer_kbits" not in deployment.read_file(ORIGIN_IPS[0], "fogrelay/origin.toml")
     assert "set-sites" in deployment.run_configure().stdout
+
+
+def test_malformed_deployment_file_stops_deploy(deployment: Deployment) -> None:
+    deployment.deploy_machines()
+    assert deployment.run_configure(text="[[sites", check=False).returncode == 1
+    assert "configure` failed" in deployment.run_script(check=False).stderr
 
 
 def test_web_port_is_443_unless_the_settings_close_it(deployment):

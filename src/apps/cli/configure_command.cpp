@@ -15,9 +15,8 @@ struct ConfigureOptions {
 };
 
 void run_configure(const ConfigureOptions& options) {
-  const launcher::Deployment deployment =
-      launcher::read_deployment(config_file::ConfigTable::read_file(options.deployment_path));
-  const bool has_new_sites = launcher::write_deployment_files(deployment, options.output_directory);
+  const bool has_new_sites =
+      launcher::write_deployment_files(options.deployment_path, options.output_directory);
   fmt::print("Run {} to copy the files to the machines, and to start their services.\n",
              (options.output_directory / "deploy").string());
   if (has_new_sites)

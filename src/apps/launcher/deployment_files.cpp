@@ -62,6 +62,8 @@ ETCD_PEER_KEY_FILE=/etc/etcd/etcd.key
 constexpr std::string_view incomplete_file_name = "configure-incomplete";
 // It exists from the creation of the keys until `deploy` has reached an origin.
 constexpr std::string_view undeployed_file_name = "never-deployed";
+// It names the program with which `deploy` checks the services' files.
+constexpr std::string_view program_path_file_name = "program-path";
 // In each machine's directory. It is empty if the machine has left the deployment.
 constexpr std::string_view services_file_name = "services";
 
@@ -97,6 +99,11 @@ void write_plain_file(const fs::path& path, std::string_view text) {
   posix::write_text_file(path, text, posix::FileAccess::everyone);
 }
 
+void mark_incomplete(const fs::path& directory) {
+  const fs::path path = directory / incomplete_file_name;
+  if (!fs::exists(path)) write_plain_file(path, "");
+}
+
 class DeploymentWriter {
  public:
   DeploymentWriter(const Deployment& deployment, fs::path directory)
@@ -108,8 +115,8 @@ class DeploymentWriter {
     const bool had_cluster_file = fs::exists(cluster_path_);
     if (had_cluster_file) check_keys();
     check_login_keys();
+    mark_incomplete(directory_);
     write_scripts();
-    if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
     write_keys();
     update_undeployed_file(had_keys);
     write_cluster_file(had_keys);
@@ -179,6 +186,8 @@ class DeploymentWriter {
       write_plain_file(directory_ / name, content);
       fs::permissions(directory_ / name, fs::perms::owner_exec, fs::perm_options::add);
     }
+    write_plain_file(directory_ / program_path_file_name,
+                     fs::read_symlink("/proc/self/exe").string() + '\n');
   }
 
   // After a restore from a backup, only the lists in keys/ name the earlier machines.
@@ -515,7 +524,9 @@ class DeploymentWriter {
 
 }  // namespace
 
-bool write_deployment_files(const Deployment& deployment, const fs::path& output_directory) {
+bool write_deployment_files(const fs::path& deployment_path, const fs::path& output_directory) {
+  if (fs::exists(output_directory / "deploy")) mark_incomplete(output_directory);
+  const Deployment deployment = read_deployment(ConfigTable::read_file(deployment_path));
   return DeploymentWriter{deployment, fs::absolute(output_directory).lexically_normal()}
       .write_files();
 }
