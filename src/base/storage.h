@@ -1,6 +1,7 @@
 // The boundary between the origin's state machine and its disk.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,9 @@ struct Segment {
   std::string error;  // The first I/O error, if any. Bytes that could not be read are zero.
 };
 
+// Several threads can call it at once. The results then run on the caller's thread, in id order.
+using SegmentParser = std::function<std::function<void()>(const Segment& segment)>;
+
 struct WriteResult {
   std::string error;             // Empty if the bytes are durable.
   bool is_out_of_space = false;  // The disk or the quota is full.
@@ -29,11 +33,11 @@ struct WriteResult {
 class Storage {
  public:
   virtual ~Storage() = default;
-  // Returns all segments in id order; their contents are durable. Blocks, and is called once,
-  // before any write. Throws std::system_error for any failure but an I/O error in a segment.
-  [[nodiscard]] virtual std::vector<Segment> read_segments() = 0;
+  // Passes each segment to `parse`; its contents are durable. Blocks, and is called once, before
+  // any write. Throws std::system_error for any failure but an I/O error in a segment.
+  virtual void recover_segments(const SegmentParser& parse) = 0;
   // Starts to append `bytes` to the segment, creating it if necessary, and to sync it. The result
-  // of the previous call must have been polled.
+  // of the previous call must have been polled. A new segment has the highest id so far.
   virtual void append_and_sync(TimePoint now, SegmentId segment_id, Bytes bytes) = 0;
   // Returns the result of append_and_sync once.
   [[nodiscard]] virtual std::optional<WriteResult> poll_write_result(TimePoint now) = 0;

@@ -10,7 +10,9 @@
 #include <charconv>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
+#include <set>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -22,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view segment_extension = ".chunks";
 constexpr std::size_t block_size = 4096;
+constexpr std::size_t max_reader_count = 6;  // The log of 160 tracks has over 1 GB.
 
 // Each method throws std::system_error, naming the operation and the path.
 class File {
@@ -109,7 +112,7 @@ fs::path create_durable_directory(const fs::path& directory) {
   return absolute_path;
 }
 
-// Reads block by block, so that a bad sector loses only its own bytes.
+// After an error it reads block by block, so that a bad sector loses only its own bytes.
 Segment read_segment(SegmentId id, const fs::path& path) {
   Segment segment{id};
   const auto tolerate_damage = [&](const auto& operation) {
@@ -127,6 +130,8 @@ Segment read_segment(SegmentId id, const fs::path& path) {
     // After a process crash, the page cache can hold bytes that were never synced.
     tolerate_damage([&] { file.sync_data(); });
     segment.contents.resize(fs::file_size(path));
+    tolerate_damage([&] { file.read_at(0, segment.contents); });
+    if (segment.error.empty()) return;
     for (std::size_t offset = 0; offset < segment.contents.size(); offset += block_size) {
       const std::size_t size = std::min(block_size, segment.contents.size() - offset);
       tolerate_damage(
@@ -145,18 +150,24 @@ class FileStorage final : public Storage {
     directory_.lock_exclusively();
   }
 
-  std::vector<Segment> read_segments() override {
-    std::vector<Segment> segments;
+  void recover_segments(const SegmentParser& parse) override {
+    std::set<SegmentId> ids;
     for (const fs::directory_entry& entry : fs::directory_iterator{directory_path_}) {
       const std::string name = entry.path().filename();
       SegmentId id = 0;
       std::from_chars(name.data(), name.data() + name.size(), id);
-      if (entry.path() != get_segment_path(id)) continue;
-      segments.push_back(read_segment(id, entry.path()));
+      if (entry.path() == get_segment_path(id)) ids.insert(id);
+    }
+    std::deque<std::future<std::function<void()>>> results;
+    for (auto id = ids.begin(); id != ids.end() || !results.empty(); results.pop_front()) {
+      for (; id != ids.end() && results.size() < max_reader_count; ++id) {
+        results.push_back(std::async(std::launch::async, [&, segment_id = *id] {
+          return parse(read_segment(segment_id, get_segment_path(segment_id)));
+        }));
+      }
+      results.front().get()();
     }
     directory_.sync_all();
-    std::ranges::sort(segments, {}, &Segment::id);
-    return segments;
   }
 
   void append_and_sync(TimePoint /*now*/, SegmentId segment_id, Bytes bytes) override {
@@ -191,13 +202,13 @@ class FileStorage final : public Storage {
 
   WriteResult write_segment(SegmentId segment_id, ByteView bytes) {
     try {
-      const bool is_new = !open_segment_ || open_segment_id_ != segment_id;
-      if (is_new)
+      if (!open_segment_ || open_segment_id_ != segment_id)
         open_segment_.emplace(get_segment_path(segment_id), O_WRONLY | O_CREAT | O_APPEND);
       open_segment_id_ = segment_id;
       open_segment_->write_all(bytes);
       open_segment_->sync_data();
-      if (is_new) directory_.sync_all();
+      if (segment_id > synced_segment_id_) directory_.sync_all();
+      synced_segment_id_ = std::max(synced_segment_id_, segment_id);
       return {};
     } catch (const std::system_error& error) {
       open_segment_.reset();
@@ -209,9 +220,10 @@ class FileStorage final : public Storage {
   fs::path directory_path_;
   File directory_;
   std::function<void()> notify_completion_;
-  std::optional<File> open_segment_;  // These two belong to writer_'s thread.
+  std::optional<File> open_segment_;  // These three belong to writer_'s thread.
   SegmentId open_segment_id_ = 0;
-  WriteResult result_;  // Belongs to writer_'s thread until has_result_ is set.
+  SegmentId synced_segment_id_ = 0;  // The newest whose directory entry is durable.
+  WriteResult result_;               // Belongs to writer_'s thread until has_result_ is set.
   std::atomic<bool> has_result_ = false;
   Worker remover_;  // Unlinking a large file takes milliseconds, which must not delay a write.
   Worker writer_;

@@ -1,7 +1,11 @@
 // Stores the logs of all tracks and the stream index. They share segments, so one sync commits all.
+//
+// Late chunks, and those of stopped tracks, expire at other times than the live chunks. They have a
+// second series of segments. See journal/origin-segment-series.md.
 #pragma once
 
 #include <bitset>
+#include <deque>
 
 #include "base/token_bucket.h"
 #include "roles/origin/index_log.h"
@@ -33,7 +37,9 @@ class ChunkLog {
   // Polls the storage and starts the next write. Returns the tracks with newly durable entries.
   std::set<TrackId> process_writes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  // One call covers a bounded number of tracks. The next call continues an expiry in progress.
   void remove_expired_chunks(TimePoint now);
+  [[nodiscard]] bool is_expiry_in_progress() const { return expiry_cursor_ != TrackId{}; }
 
   // An unknown track has an empty log.
   [[nodiscard]] const TrackLog& get_track(TrackId track_id) const;
@@ -51,20 +57,34 @@ class ChunkLog {
 
  private:
   using SegmentContents = std::map<TrackId, SequenceSet>;
-  using RecoveredRecords = std::vector<std::pair<LoggedRecord, SegmentId>>;
+  using RecoveredRecords = std::deque<std::pair<LoggedRecord, SegmentId>>;
+  struct RecoveredSegment;
 
-  void recover_segment(TimePoint now, const Segment& segment, RecoveredRecords& index_records);
-  void recover_index(RecoveredRecords records);
+  struct OpenSegment {
+    std::optional<SegmentId> id;  // Set by its first write.
+    std::size_t size = 0;
+    std::set<TrackId> listed_track_ids;  // The segment has their epoch starts.
+  };
+
+  // Reads no member but config_, so several threads can call it at once.
+  [[nodiscard]] RecoveredSegment load_segment(const Segment& segment) const;
+  void recover_segment(TimePoint now, RecoveredSegment& segment, RecoveredRecords& index_records);
+  void recover_index(const RecoveredRecords& records);
   void update_open_spans(TrackId track_id);
   void record_durable_chunk(SegmentId segment_id, ChunkId chunk_id);
-  [[nodiscard]] bool has_unwritten_chunks() const;
-  [[nodiscard]] bool has_unwritten_entries() const {
-    return has_unwritten_chunks() || index_log_.has_unwritten_records();
+  [[nodiscard]] bool has_unwritten_entries() const;
+  [[nodiscard]] bool needs_live_write() const;
+  [[nodiscard]] bool needs_secondary_write() const;
+  [[nodiscard]] OpenSegment& get_written_segment() {
+    return is_write_secondary_ ? secondary_segment_ : live_segment_;
   }
-  [[nodiscard]] bool needs_write() const;
-  void start_segment();
   void start_write(TimePoint now);
+  // Appends the chunks of the next write to `records`, and returns their tracks.
+  std::set<TrackId> append_chunks(Bytes& records);
   void finish_write(TimePoint now, const WriteResult& result);
+  // Finds a segment in which only stopped tracks keep expired chunks on the disk, and queues a copy
+  // of the others.
+  void start_move(TimePoint now);
   // Removes an old segment if guaranteed_retention allows it, and returns true if it did.
   bool reclaim_segment(TimePoint now);
   // With `needs_space`, it does not wait for another copy of the index records in them.
@@ -81,9 +101,13 @@ class ChunkLog {
   std::map<SegmentId, SegmentContents> segments_;
   // A read error may be transient, so these stay until a later segment expires.
   std::set<SegmentId> unreadable_segment_ids_;
-  std::set<TrackId> listed_track_ids_;  // The current segment has their epoch starts.
-  SegmentId segment_id_ = 1;
-  std::size_t segment_size_ = 0;
+  TrackId expiry_cursor_;
+  OpenSegment live_segment_;
+  OpenSegment secondary_segment_;
+  SegmentId next_segment_id_ = 1;
+  SegmentId moved_segment_id_ = 0;
+  std::vector<ChunkId> unmoved_chunk_ids_;  // Of that segment.
+  bool is_write_secondary_ = false;         // Of the current or the latest write.
   TimePoint write_start_time_;
   TimePoint retry_time_;
   Duration sync_duration_{};

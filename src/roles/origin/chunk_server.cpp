@@ -134,7 +134,12 @@ void ChunkServer::handle_open(TimePoint /*now*/, PeerIndex peer) {
   if (peer >= clients_.size()) clients_.resize(peer + 1);
 }
 
-void ChunkServer::handle_close(TimePoint /*now*/, PeerIndex peer) { clients_[peer] = {}; }
+void ChunkServer::handle_close(TimePoint now, PeerIndex peer) {
+  clients_[peer] = {};
+  std::erase_if(commitments_, [&](const auto& entry) {
+    return now - entry.second.report_time >= get_hold_duration(config_.cluster->settings);
+  });
+}
 
 void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message) {
   auto decoded = decode_origin_message(message);

@@ -328,9 +328,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       }
     }
     if (term_) announce_term(now);
+    if (now >= cleanup_time_ || log_.is_expiry_in_progress()) log_.remove_expired_chunks(now);
     if (now < cleanup_time_) return;
     cleanup_time_ = now + cleanup_interval;
-    log_.remove_expired_chunks(now);
     server_.get_channels().close_idle_channels(now);
   }
 

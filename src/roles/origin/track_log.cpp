@@ -54,7 +54,7 @@ void TrackLog::set_write_result(SequenceNumber sequence, bool is_durable) {
   if (is_durable) {
     unwritten_sequences_.erase(sequence);
     durable_set_ += sequence.value;
-  } else {
+  } else if (!this->is_durable(sequence)) {
     unwritten_sequences_.insert(sequence);
   }
 }
@@ -267,7 +267,9 @@ std::vector<EpochStart> TrackLog::list_epoch_starts(std::size_t max_count) const
 }
 
 bool TrackLog::has_removed(const SequenceSet& sequences) const {
-  return (sequences - SequenceInterval{0, retained_sequence_.value} - abandoned_set_).empty();
+  if (sequences.empty() || boost::icl::last(sequences) < retained_sequence_.value) return true;
+  return !abandoned_set_.empty() &&
+         (sequences - SequenceInterval{0, retained_sequence_.value} - abandoned_set_).empty();
 }
 
 bool TrackLog::is_durable(SequenceNumber sequence) const {
@@ -282,6 +284,19 @@ bool TrackLog::can_remove_chunks(SequenceNumber last, TimePoint max_arrival_time
   return std::any_of(chunks_.lower_bound(last), chunks_.end(), [&](const auto& entry) {
     return entry.second.arrival_time <= max_arrival_time;
   });
+}
+
+bool TrackLog::has_input_before(SequenceNumber last, TimePoint max_input_time) const {
+  if (durable_set_.empty() || last.value >= boost::icl::last(durable_set_)) return false;
+  TimePoint input_time = chunks_.rbegin()->second.arrival_time;
+  for (auto entry = chunks_.rbegin(); std::next(entry) != chunks_.rend() && entry->first > last;
+       ++entry) {
+    const LoggedChunk& chunk = std::next(entry)->second;
+    input_time = std::min(
+        chunk.arrival_time,
+        input_time - find_media_duration(chunk.header, entry->second.header).value_or(0us));
+  }
+  return input_time <= max_input_time;
 }
 
 SequenceSet TrackLog::get_published_set() const {

@@ -102,6 +102,9 @@ class TrackLog {
   [[nodiscard]] SequenceNumber get_retained_sequence() const { return retained_sequence_; }
   // True if the chunks up to `last` arrived by `max_arrival_time`, and a later one is durable.
   [[nodiscard]] bool can_remove_chunks(SequenceNumber last, TimePoint max_arrival_time) const;
+  // The same for late chunks, which are stored faster than their input arrived. The stream time of
+  // the later ones proves the age of that input.
+  [[nodiscard]] bool has_input_before(SequenceNumber last, TimePoint max_input_time) const;
   // The chunks that are held or have been removed.
   [[nodiscard]] const SequenceSet& get_unneeded_set() const { return unneeded_set_; }
   [[nodiscard]] const SequenceSet& get_durable_set() const { return durable_set_; }

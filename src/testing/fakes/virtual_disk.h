@@ -28,7 +28,10 @@ class VirtualDisk final : public Storage {
   void set_capacity(std::size_t byte_count) { capacity_ = byte_count; }
   [[nodiscard]] std::size_t get_used_size() const;
 
-  [[nodiscard]] std::vector<Segment> read_segments() override;
+  [[nodiscard]] std::vector<Segment> read_segments();
+  void recover_segments(const SegmentParser& parse) override {
+    for (const Segment& segment : read_segments()) parse(segment)();
+  }
   void append_and_sync(TimePoint now, SegmentId segment_id, Bytes bytes) override;
   [[nodiscard]] std::optional<WriteResult> poll_write_result(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override;

@@ -17,7 +17,8 @@ std::optional<off_t> bad_sector_offset;
 // Replaces the C library's function in this program, because no file can be given a bad sector.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t pread(int descriptor, void* buffer, std::size_t size, off_t offset) {
-  if (offset != bad_sector_offset) return syscall(SYS_pread64, descriptor, buffer, size, offset);
+  if (bad_sector_offset < offset || bad_sector_offset >= offset + static_cast<off_t>(size))
+    return syscall(SYS_pread64, descriptor, buffer, size, offset);
   errno = EIO;
   return -1;
 }
@@ -26,6 +27,14 @@ namespace fogrelay::storage {
 namespace {
 
 using testing::ElementsAre;
+
+std::vector<Segment> read_segments(Storage& storage) {
+  std::vector<Segment> segments;
+  storage.recover_segments([&](const Segment& segment) -> std::function<void()> {
+    return [&segments, segment] { segments.push_back(segment); };
+  });
+  return segments;
+}
 using testing::FieldsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
@@ -58,7 +67,7 @@ TEST_F(FileStorageTest, ReadsBackAppendedSegmentsAndIgnoresOtherFiles) {
   storage->remove_segment(9);
   storage.reset();
   std::ofstream{directory_ / "10.txt"} << "notes";
-  EXPECT_THAT(open_storage()->read_segments(),
+  EXPECT_THAT(read_segments(*open_storage()),
               ElementsAre(FieldsAre(10, Bytes{2, 3, 4}, ""), FieldsAre(11, Bytes{5}, "")));
 }
 
@@ -66,7 +75,7 @@ TEST_F(FileStorageTest, ReadsTheRestOfASegmentWithABadSector) {
   Bytes contents(10'000, 7);
   EXPECT_EQ(write_bytes(*open_storage(), 1, contents), "");
   bad_sector_offset = 4096;
-  const std::vector<Segment> segments = open_storage()->read_segments();
+  const std::vector<Segment> segments = read_segments(*open_storage());
   bad_sector_offset.reset();
   std::fill_n(contents.begin() + 4096, 4096, 0);
   EXPECT_THAT(segments, ElementsAre(FieldsAre(1, contents, HasSubstr("Input/output error"))));

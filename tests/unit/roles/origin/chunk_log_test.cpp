@@ -60,8 +60,9 @@ TEST(LogFormatTest, RefusesUnknownVersion) {
 
 TEST(ChunkLogTest, KeepsASegmentThatItCouldNotRead) {
   struct FailingStorage final : Storage {
-    std::vector<Segment> read_segments() override {
-      return {{1, Bytes(100), "Input/output error"}, {2, Bytes(100)}};
+    void recover_segments(const SegmentParser& parse) override {
+      parse({1, Bytes(100), "Input/output error"})();
+      parse({2, Bytes(100)})();
     }
     void append_and_sync(TimePoint /*now*/, SegmentId /*id*/, Bytes /*bytes*/) override {}
     std::optional<WriteResult> poll_write_result(TimePoint /*now*/) override { return {}; }

@@ -1,6 +1,5 @@
 // Origins whose own logs fill their disks.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -105,7 +104,7 @@ TEST_P(FullDiskTest, KeepsTheNewestChunkIfNoRemovalFreesSpace) {
 INSTANTIATE_TEST_SUITE_P(OriginCounts, FullDiskTest, testing::Values(1, 3));
 
 // journal/bugs/late-input-fills-the-disk.md
-TEST(LateInputDiskTest, OpenBugLateInputFitsIntoTheSpaceOfThePublishedChunks) {
+TEST(LateInputDiskTest, LateInputFitsIntoTheSpaceOfThePublishedChunks) {
   TestCluster cluster{{.origin_count = 3, .edge_count = 0}};
   for (const std::size_t index : {0, 1, 2})
     cluster.get_host(index).disk.set_capacity(38'000'000 + (8 << 20));
@@ -113,9 +112,32 @@ TEST(LateInputDiskTest, OpenBugLateInputFitsIntoTheSpaceOfThePublishedChunks) {
   for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, true);
   cluster.run_for(50s);
   for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, false);
-  cluster.run_for(55s);
-  const Duration age = cluster.now - cluster.get_published_chunks().back()->input_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(age, 2s), "age");
+  cluster.run_for(5s);
+  for (int second = 0; second < 75; ++second) {
+    cluster.run_for(1s);
+    ASSERT_LT(cluster.now - cluster.get_published_chunks().back()->input_time, 1s) << second;
+  }
+  EXPECT_TRUE(cluster.get_host(0).has_logged("the disk is full"));
+}
+
+TEST(StoppedTrackDiskTest, KeepsItsLastChunksInTheirOwnSpaceWhileAnotherTrackContinues) {
+  constexpr TrackId stopped_id{1};
+  const Bitrate rate = Bitrate::from_mbps(4);
+  TestCluster cluster{{.edge_count = 0, .other_tracks = {{stopped_id, {rate, rate}, "early"}}}};
+  TestHost& host = cluster.get_host(0);
+  host.disk.set_capacity(2 * 40'000'000 + (8 << 20));
+  cluster.run_for(78s);
+  cluster.tracks.at(stopped_id).origins_without_input = {0};
+  cluster.run_for(90s);
+  EXPECT_EQ(host.get_metric("origin_storage_errors_total"), 0);
+
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.start_node(0);
+  const std::vector<const RecordedChunk*> chunks = cluster.get_published_chunks(stopped_id);
+  for (const RecordedChunk* chunk : chunks) {
+    if (chunk->input_time < chunks.back()->input_time - 74s) continue;
+    ASSERT_TRUE(host.origin->find_stored_chunk(stopped_id, chunk->header.sequence));
+  }
 }
 
 }  // namespace

@@ -46,6 +46,24 @@ TEST(ManyTracksTest, OriginsPublishAllTracksSoonAfterALongPartition) {
   cluster.expect_unbroken_chain();
 }
 
+TEST(ManyTracksTest, EdgePollsEachTrackTwiceASecondAndMissesNoChunkInAFailover) {
+  ClusterOptions options{
+      .origin_count = 3, .edge_count = 1, .input_rate = Bitrate::from_mbps(0.05)};
+  for (std::uint16_t id = 1; id < 60; ++id)
+    options.other_tracks.push_back({{id}, {options.input_rate}, "match" + std::to_string(id % 30)});
+  TestCluster cluster{options};
+  cluster.run_for(3s);
+  const TimePoint start_time = cluster.now;
+  cluster.get_edge(0).poll_count = 0;
+  cluster.run_for(3s);
+  EXPECT_LE(cluster.get_edge(0).poll_count, 3 * 3 * (2 * cluster.tracks.size() + 10));
+
+  cluster.loss_probability = 0.01;
+  cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+  cluster.run_for(4s);
+  cluster.expect_complete_edge(0, start_time);
+}
+
 TEST(ManyTracksTest, TracksWithoutLateInputDoNotSlowItsStorage) {
   TestCluster cluster{{.origin_count = 3,
                        .edge_count = 0,
@@ -100,7 +118,7 @@ class FullIndexTest : public testing::Test, private Storage {
   ChunkLog log{config, *this, now};
 
  private:
-  std::vector<Segment> read_segments() override { return {}; }
+  void recover_segments(const SegmentParser& /*parse*/) override {}
   void append_and_sync(TimePoint /*now*/, SegmentId /*id*/, Bytes bytes) override {
     write_sizes.push_back(bytes.size());
     is_writing_ = true;
@@ -119,6 +137,17 @@ TEST_F(FullIndexTest, OriginWithoutInputWritesNoRecordAgain) {
   log.remove_expired_chunks(now);
   complete_writes();
   EXPECT_TRUE(write_sizes.empty());
+}
+
+TEST_F(FullIndexTest, ExpiryOfManyTracksTakesSeveralCalls) {
+  fill_index(/*has_chunks=*/false);
+  for (std::uint16_t id = 0; id < 160; ++id) log.open_track({id});
+  int call_count = 0;
+  do {
+    log.remove_expired_chunks(now);
+    ++call_count;
+  } while (log.is_expiry_in_progress());
+  EXPECT_EQ(call_count, 5);
 }
 
 TEST_F(FullIndexTest, RecordsLeaveAnExpiredSegmentInSmallWrites) {

@@ -68,6 +68,7 @@ class TestHost final : public Network, public edge::ChunkListener {
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                     Bytes sealed_chunk) override;
   void prepare_poll(OriginPoll& poll) override {
+    ++poll_count;
     if (timeline_cursor) poll.packager_token = test_packager_token;
     poll.timeline_cursor = timeline_cursor;
     if (timeline_cursor) poll.index_requests = follower->get_index().make_requests(poll.track_id);
@@ -112,6 +113,7 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::unique_ptr<Node> reader;
   std::map<SequenceNumber, ReceivedChunk> received_chunks;  // Of options.track_id.
   std::set<ChunkId> received_chunk_ids;
+  std::size_t poll_count = 0;
   std::optional<TimelineCursor> timeline_cursor;  // Set it to poll like a packager.
   std::vector<std::string> log_messages;
 };
