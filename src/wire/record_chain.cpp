@@ -1,5 +1,7 @@
 #include "wire/record_chain.h"
 
+#include <numeric>
+
 namespace fogrelay::inline wire {
 
 bool try_append_record(IndexUpdate& update, const SignedRecord& record, std::size_t max_size) {
@@ -50,11 +52,22 @@ RecordId RecordChain::find_missing_id(SequenceNumber position) const {
   return is_full || oldest.first_sequence <= position ? RecordId{} : oldest.previous_id;
 }
 
+// first_sequence never decreases along a chain, so this is a bisection of the ids.
 RecordMap::const_iterator RecordChain::find_entry(SequenceNumber sequence) const {
-  for (auto entry = records_.end(); entry != records_.begin();) {
-    if ((--entry)->second.first_sequence <= sequence) return entry;
+  const auto is_later = [&](RecordMap::const_iterator entry) {
+    return entry->second.first_sequence > sequence;
+  };
+  if (records_.empty()) return records_.end();
+  auto high = std::prev(records_.end());
+  if (!is_later(high)) return high;
+  auto low = records_.begin();
+  if (is_later(low)) return records_.end();
+  while (is_later(std::prev(high))) {
+    --high;
+    const auto middle = records_.upper_bound({std::midpoint(low->first.value, high->first.value)});
+    (is_later(middle) ? high : low) = middle;
   }
-  return records_.end();
+  return std::prev(high);
 }
 
 const IndexRecord* RecordChain::find_record(SequenceNumber sequence) const {

@@ -191,5 +191,24 @@ TEST(RecordChainTest, FindsTheNewestHoleAfterInsertionsInAnyOrder) {
   }
 }
 
+TEST(RecordChainTest, FindsTheLastRecordThatStartsAtOrBeforeEachChunk) {
+  RecordChain chain;
+  for (std::uint32_t index = 0; index < 300; ++index) {
+    const std::uint32_t epoch = 1 + index / 7 * (index / 7);
+    chain.add_record({{.id = make_sequence(epoch, 1 + index % 7),
+                       .first_sequence = make_sequence(epoch, 1 + index % 7 / 3 * 2)}});
+  }
+  const RecordMap& records = chain.get_records();
+  EXPECT_EQ(chain.find_entry({}), records.end());
+  for (const auto& [id, record] : records) {
+    for (const SequenceNumber sequence :
+         {record.first_sequence, record.first_sequence.get_next()}) {
+      const auto successor = std::ranges::find_if(
+          records, [&](const auto& entry) { return entry.second.first_sequence > sequence; });
+      ASSERT_EQ(chain.find_entry(sequence), std::prev(successor));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::inline wire

@@ -127,9 +127,10 @@ int Ledger::count_silent_leases(TimePoint time) const {
 }
 
 void Ledger::update_rates() {
-  rates_ = {};
+  StripeUsage<ByteRate> rates;  // A local sum stays in registers.
   for (const auto& [track_id, total] : track_totals_)
-    rates_.add_usage(total.weighted_counts, total.stripe_rate);
+    rates.add_usage(total.weighted_counts, total.stripe_rate);
+  rates_ = rates;
 }
 
 void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
@@ -170,8 +171,8 @@ void Ledger::update_entitlement_limit() {
 }
 
 void Ledger::set_stripe_rate(TrackId track_id, ByteRate stripe_rate) {
-  track_totals_[track_id].stripe_rate = stripe_rate;
-  update_rates();
+  if (std::exchange(track_totals_[track_id].stripe_rate, stripe_rate) != stripe_rate)
+    update_rates();
 }
 
 void Ledger::set_track_stopped(TrackId track_id, bool is_stopped) {

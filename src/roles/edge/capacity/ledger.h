@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <limits>
 #include <map>
@@ -246,7 +247,7 @@ class Ledger {
   double supply_ratio_ = 1;
   double load_excess_ = 0;
   ByteRate capacity_;
-  std::map<TrackId, TrackTotal> track_totals_;
+  boost::container::flat_map<TrackId, TrackTotal> track_totals_;
   StripeUsage<ByteRate> rates_;  // This and the following counts are sums over all tracks.
   int lease_count_ = 0;
   std::array<int, join_class_count> lease_counts_by_class_{};

@@ -174,8 +174,11 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
 }
 
 void PlayerService::follow_matches(TimePoint now) {
+  std::map<const EdgeStream*, bool> may_admit_by_stream;  // Its live renditions decide for all.
   for (auto& [id, track] : context_.tracks.get_tracks()) {
-    track.may_admit = matches_.may_admit(track);
+    const auto [entry, is_new] = may_admit_by_stream.try_emplace(track.stream);
+    if (is_new || !track.has_live_stream()) entry->second = matches_.may_admit(track);
+    track.may_admit = entry->second;
     release_stripes_of_earlier_match(now, track);
   }
 }

@@ -9,6 +9,10 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
+// With more tracks, each is polled only once its status is this old. The origin pushes chunks and
+// records, so a poll replaces a lost one. See journal/polls-with-many-tracks.md.
+constexpr std::size_t max_polled_track_count = 16;
+constexpr Duration max_status_age = 450ms;
 constexpr Duration paging_interval = 10ms;
 // In one round of polls. A new edge copies up to 160,000 records, and must serve meanwhile.
 constexpr std::size_t max_paging_track_count = 4;
@@ -17,11 +21,20 @@ constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
 constexpr Duration download_timeout = 750ms;
 constexpr Duration push_arrival_delay = 3ms;
-constexpr std::size_t max_remembered_count = 8192;
+constexpr std::size_t max_remembered_count = 1024;  // Ranges of received chunks.
 
 // An origin that has lost the others is as stale as one that does not answer.
 TimePoint get_quorum_time(const OriginLink& link) {
   return link.answered_time - link.status.isolation_duration;
+}
+
+// True if the origin has recently answered for the track, in its present process and epoch.
+bool has_current_status(TimePoint now, const OriginLink& link, TrackId track_id) {
+  const OriginStatus* status = link.find_track_status(track_id);
+  return status != nullptr && link.is_responsive(now) &&
+         link.status_generation == link.channel.get_generation() &&
+         status->epoch == link.status.epoch && status->role == link.status.role &&
+         link.status.origin_time - status->origin_time < max_status_age;
 }
 
 }  // namespace
@@ -104,7 +117,11 @@ void OriginFollower::send_polls(TimePoint now) {
     has_source |= needs_relay;
     for (const auto& [track_id, track] : tracks_) {
       const bool is_paging = paging_ids.contains(track_id);
-      if (!polls_all && !is_paging) continue;
+      // The poll of the first track asks for the catalog.
+      const bool is_due = tracks_.size() <= max_polled_track_count || needs_relay ||
+                          track_id == tracks_.begin()->first || track.lacks_span ||
+                          !has_current_status(now, links[index], track_id);
+      if (!is_paging && !(polls_all && is_due)) continue;
       const bool requests_all = is_paging || (!index_.get_chain(track_id).get_records().empty() &&
                                               !lacks_records(track_id));
       const PublicationProof proof = client_.get_publication_proof(track_id);
@@ -204,7 +221,8 @@ bool OriginFollower::needs_chunk(ChunkId chunk_id) const {
   const auto [track_id, sequence] = chunk_id;
   const Track& track = tracks_.at(track_id);
   return sequence > track.latest_header.sequence ||
-         (sequence > track.forgotten_sequence && !track.received_sequences.contains(sequence));
+         (sequence > track.forgotten_sequence &&
+          !boost::icl::contains(track.received_sequences, sequence.value));
 }
 
 bool OriginFollower::is_indexed(const ChunkHeader& header) const {
@@ -218,15 +236,17 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   index_.add_chunk(header.track_id, header.sequence, header.key_id);
   // Its span record was lost, and may end the match. The next poll fetches the record and the
   // chunk.
-  if (!is_indexed(header)) {
+  Track& track = tracks_.at(header.track_id);
+  track.lacks_span = !is_indexed(header);
+  if (track.lacks_span) {
     poll_time_ = std::min(poll_time_, now + paging_interval);
     return;
   }
-  Track& track = tracks_.at(header.track_id);
-  track.received_sequences.insert(track.received_sequences.end(), header.sequence);
-  if (track.received_sequences.size() > max_remembered_count) {
-    track.forgotten_sequence =
-        track.received_sequences.extract(track.received_sequences.begin()).value();
+  auto& received_sequences = track.received_sequences;
+  received_sequences += header.sequence.value;
+  if (received_sequences.iterative_size() > max_remembered_count) {
+    track.forgotten_sequence = {boost::icl::last(*received_sequences.begin())};
+    received_sequences.erase(received_sequences.begin());
   }
   const bool is_latest = header.sequence > track.latest_header.sequence;
   const std::uint32_t epoch = header.sequence.get_epoch();

@@ -1,6 +1,7 @@
 // Keeps an edge current with whichever origin is active, in every track of the catalog.
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <set>
 #include <vector>
 
@@ -84,7 +85,8 @@ class OriginFollower final : private OriginClientListener {
   struct Track {
     ChunkHeader latest_header;
     Duration latest_age{};
-    std::set<SequenceNumber> received_sequences;
+    bool lacks_span = false;  // Of the chunk that arrived last.
+    boost::icl::interval_set<std::uint64_t> received_sequences;
     SequenceNumber forgotten_sequence;  // This chunk and all earlier ones count as received.
   };
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
