@@ -8,8 +8,10 @@ namespace {
 constexpr std::ptrdiff_t max_home_target_count = 8;
 constexpr std::ptrdiff_t max_edge_target_count = 4;
 constexpr std::size_t min_player_target_count = 5;  // Fewer may all have narrow downlinks.
-constexpr Duration max_call_interval = 50ms;        // Two ticks.
-constexpr Duration target_timeout = 3s;             // A fog node's standby channel is idle for 2 s.
+// With fewer fog nodes and edges, a queue in front of one would count as this edge's own.
+constexpr std::ptrdiff_t min_node_target_count = 3;
+constexpr Duration max_call_interval = 50ms;  // Two ticks.
+constexpr Duration target_timeout = 3s;       // A fog node's standby channel is idle for 2 s.
 constexpr Duration idle_probe_interval = 100ms;
 constexpr Duration min_target_probe_interval = 50ms;
 constexpr Duration min_arrival_interval = 5ms;
@@ -46,12 +48,18 @@ void EgressMonitor::add_target(TimePoint now, PeerIndex peer) {
   const Peer& client = server_.get_peer(peer);
   const PeerRole role = client.role;
   if (client.is_reliable()) return;  // Its retransmissions would read as queueing.
-  if (role == PeerRole::viewer && !targets_.empty() && !has_player_targets()) return;
-  if (role != PeerRole::viewer && has_player_targets()) targets_.clear();
+  if (role == PeerRole::viewer && !needs_player_targets()) return;
   if (std::ranges::count(targets_, role, &Target::role) <
       (role == PeerRole::server ? max_edge_target_count : max_home_target_count)) {
     targets_.push_back({.peer = peer, .role = role, .receive_time = now});
   }
+  if (!needs_player_targets())
+    std::erase_if(targets_, [](const Target& target) { return target.role == PeerRole::viewer; });
+}
+
+bool EgressMonitor::needs_player_targets() const {
+  return std::ssize(targets_) - std::ranges::count(targets_, PeerRole::viewer, &Target::role) <
+         min_node_target_count;
 }
 
 void EgressMonitor::handle_reply(TimePoint now, Target& target, const DelayProbe& reply) {
@@ -101,7 +109,7 @@ void EgressMonitor::send_probe(TimePoint now, bool lacks_cpu_time) {
   std::erase_if(targets_, [&](const Target& target) {
     return target.probe_time - target.receive_time > target_timeout;
   });
-  if (has_player_targets() && targets_.size() < min_player_target_count) return;
+  if (needs_player_targets() && targets_.size() < min_player_target_count) return;
   const auto target = std::ranges::min_element(targets_, {}, &Target::probe_time);
   if (target != targets_.end() && now - target->probe_time >= min_target_probe_interval)
     probe_target(now, *target);

@@ -11,7 +11,7 @@
 namespace fogrelay::edge {
 
 // Probes a few clients in turn. They report the arrival time, so their own egress does not count.
-// Players' paths are noisier, so they are probed only if there is no fog node and no other edge.
+// Players' paths are noisier, so they are probed only while there are few fog nodes and edges.
 class EgressMonitor {
  public:
   // The references must outlive *this.
@@ -63,9 +63,7 @@ class EgressMonitor {
     Duration mean_return_delay{};  // Above return_baseline.
   };
   void add_target(TimePoint now, PeerIndex peer);
-  [[nodiscard]] bool has_player_targets() const {
-    return !targets_.empty() && targets_.front().role == PeerRole::viewer;
-  }
+  [[nodiscard]] bool needs_player_targets() const;
   void probe_target(TimePoint now, Target& target);
   void handle_reply(TimePoint now, Target& target, const DelayProbe& reply);
 
