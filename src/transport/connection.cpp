@@ -90,9 +90,9 @@ void Connection::record_request(TimePoint now) {
 NatType classify_nat(const ChannelClient& edge, const ChannelClient& scheduler) {
   const auto& first = edge.get_observed_address();
   const auto& second = scheduler.get_observed_address();
-  if (first && second && first->ip == second->ip && first->port != second->port) {
+  // The addresses can differ too, if the NAT has a pool of them.
+  if (first && second && first->is_ipv4() == second->is_ipv4() && first->port != second->port)
     return NatType::symmetric;
-  }
   return scheduler.has_received_probe() ? NatType::cone : NatType::port_restricted;
 }
 

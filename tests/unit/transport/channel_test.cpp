@@ -7,6 +7,7 @@
 
 #include "support/recording_network.h"
 #include "transport/channel_authentication.h"
+#include "transport/connection.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::inline transport {
@@ -210,6 +211,15 @@ TEST_F(ChannelTest, ConnectsWithinTheSmallestDatagramLimitAndReportsALargerMessa
                "invariant violated: a client's message fits");
   EXPECT_DEATH(server->send_message(0, Bytes(min_datagram_limit)),
                "invariant violated: a server's message fits");
+}
+
+TEST_F(ChannelTest, NatWithAPoolOfAddressesAndRandomPortsIsSymmetric) {
+  exchange_message("first");
+  const std::unique_ptr<ChannelClient> first_client = std::move(client);
+  client = std::make_unique<ChannelClient>(*identity, client_network, Address::from_ipv4(1, 2));
+  client_address = Address::from_ipv4(client_address.get_ipv4() + 1, client_address.port + 1);
+  exchange_message("second");
+  EXPECT_EQ(classify_nat(*first_client, *client), NatType::symmetric);
 }
 
 TEST_F(ChannelTest, DeniesAForgedTokenAndATokenForAnotherRole) {
