@@ -146,6 +146,8 @@ int run_fetch(const FetchOptions& options) {
                                             options.origin_index.value_or(0))};
   }
   if (options.origin_index) origins = {origins[*options.origin_index]};
+  std::erase_if(origins, std::not_fn(config::is_resolved));
+  if (origins.empty()) table.reject_value("origins", "cannot resolve the selected origin");
 
   const origin::LogCopy copy = copy_first_available_log(config, origins, options.track_id);
   origin::LateInput late_input;

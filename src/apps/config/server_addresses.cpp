@@ -30,11 +30,14 @@ std::optional<Address> resolve_host_port(const std::string& text) {
 std::vector<Address> read_server_addresses(const config_file::ConfigTable& table,
                                            std::string_view key) {
   std::vector<Address> addresses;
-  for (const std::string& text : table.get_strings(key)) {
-    const std::optional<Address> address = resolve_host_port(validate_host_port(table, key, text));
-    if (!address) table.reject_value(key, fmt::format("cannot resolve {}", text));
-    addresses.push_back(*address);
+  const std::vector<std::string> texts = table.get_strings(key);
+  for (const std::string& text : texts) {
+    const Address placeholder = Address::from_ipv4(static_cast<std::uint32_t>(addresses.size()), 0);
+    addresses.push_back(
+        resolve_host_port(validate_host_port(table, key, text)).value_or(placeholder));
   }
+  if (!texts.empty() && std::ranges::none_of(addresses, is_resolved))
+    table.reject_value(key, fmt::format("cannot resolve {}", fmt::join(texts, ", ")));
   return addresses;
 }
 

@@ -11,7 +11,10 @@ namespace fogrelay::config {
                                              std::string_view key, std::string text);
 // Blocks, and prefers IPv4. Logs a warning, and returns nullopt, for a name without an address.
 [[nodiscard]] std::optional<Address> resolve_host_port(const std::string& text);
-// Resolves each element of the array `key` once. Throws ConfigError if one has no address.
+// False for the placeholder of a name without an address. Nothing is sent to it.
+[[nodiscard]] inline bool is_resolved(const Address& address) { return address.port != 0; }
+// Resolves each element of the array `key` once. A name without an address gets a placeholder that
+// depends on its index. Throws ConfigError if no element has an address.
 [[nodiscard]] std::vector<Address> read_server_addresses(const config_file::ConfigTable& table,
                                                          std::string_view key);
 

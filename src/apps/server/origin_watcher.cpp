@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/config/server_addresses.h"
 #include "apps/server/periodic_thread.h"
 #include "apps/server/server_config.h"
 
@@ -9,14 +10,22 @@ namespace fogrelay::server {
 namespace {
 
 constexpr Duration poll_interval = 1s;
+constexpr int polls_per_lookup = 5;  // While a name has no address.
 
 struct OriginWatcher {
   // Returns the list if it has changed.
   std::optional<std::vector<Address>> poll_file() {
     const auto table = config_file::ConfigTable::read_file(config_path);
     std::vector<std::string> new_texts = table.get_strings("origins");
-    if (new_texts == texts) return std::nullopt;
+    const bool needs_lookup =
+        !std::ranges::all_of(origins, config::is_resolved) && ++poll_count % polls_per_lookup == 0;
+    if (new_texts == texts && !needs_lookup) return std::nullopt;
     std::vector<Address> new_origins = read_origins(table);
+    for (std::size_t index = 0; index < new_origins.size(); ++index) {
+      const Address& address = new_origins[index];
+      if (!config::is_resolved(address) && std::ranges::count(origins, address) == 0)
+        table.reject_value("origins", fmt::format("cannot resolve {}", new_texts.at(index)));
+    }
     if (own_address && std::erase(new_origins, *own_address) == 0)
       table.reject_value("origins", "a change of this origin's own address needs a restart");
     if (new_origins.size() != origins.size())
@@ -30,7 +39,8 @@ struct OriginWatcher {
   std::filesystem::path config_path;
   std::vector<Address> origins;
   std::optional<Address> own_address;
-  std::vector<std::string> texts;  // Host names are resolved only when these change.
+  std::vector<std::string> texts;  // A resolved name is looked up again only when these change.
+  int poll_count = 0;
 };
 
 }  // namespace

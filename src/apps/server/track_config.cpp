@@ -13,13 +13,14 @@ namespace {
 
 using config_file::ConfigTable;
 
-// Stripe packets tell tracks apart by one byte.
+// A division by 1,000 is inexact, and would turn 1,027 kbit/s into the rendition `1026k`.
+Bitrate from_kbps(double kbps) { return {static_cast<std::uint64_t>(kbps * 1000)}; }
 
 StreamContract read_contract(const ConfigTable& table) {
   const double mean_kbps = table.get_number("mean_rate_kbps", 50, 1e6);
-  StreamContract contract{Bitrate::from_mbps(mean_kbps / 1000)};
+  StreamContract contract{from_kbps(mean_kbps)};
   if (const auto peak_kbps = table.find_number("peak_rate_kbps", mean_kbps, 10 * mean_kbps)) {
-    contract.peak_rate = Bitrate::from_mbps(*peak_kbps / 1000);
+    contract.peak_rate = from_kbps(*peak_kbps);
   }
   if (const auto buffer_kbit =
           table.find_number("buffer_kbit", mean_kbps * to_seconds(min_declared_buffer),

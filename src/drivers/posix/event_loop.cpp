@@ -15,6 +15,7 @@
 #include "base/pause_detector.h"
 #include "base/warning_log.h"
 #include "drivers/posix/called_addresses.h"
+#include "drivers/posix/descriptor_limit.h"
 #include "drivers/posix/parallel_sender.h"
 #include "drivers/posix/send_error_monitor.h"
 #include "drivers/posix/task_queue.h"
@@ -52,7 +53,11 @@ class EventLoop::Implementation final : public Network {
         create_stream_filter_(options.create_stream_filter),
         is_client_packet_(options.is_client_packet),
         sends_in_background_(options.send_thread_count > 0 && !options.keeps_send_order) {
-    if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
+    if (options.tcp_mode == TcpMode::listen) {
+      tcp_.emplace(fit_connection_count(options.max_tcp_connection_count));
+    } else if (options.tcp_mode != TcpMode::disabled) {
+      tcp_.emplace(options.max_tcp_connection_count);
+    }
     bind_sockets(options);
     const auto create_shard = [&](const UdpSocket& socket) -> InputShard& {
       return shards_.emplace_back(socket, options.get_backlog_tolerance, [this] {
@@ -88,6 +93,7 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
+    if (destination.port == 0) return;  // A server whose name is not resolved.
     if (sends_in_background_ && destination.transport == Transport::udp) {
       parallel_sender_->queue_datagram(destination, header, payload);
       return;

@@ -57,6 +57,9 @@ void validate_config(const OriginConfig& config) {
   check_value(config.origin_index < origin_count,
               fmt::format("origin_index = {} is invalid: expected less than {}",
                           config.origin_index, origin_count));
+  check_value(
+      config.origins[config.origin_index].port != 0,
+      fmt::format("cannot resolve the name of origin_index = {} in origins", config.origin_index));
   check_value(config.payload_alignment >= 1 && config.payload_alignment <= max_payload_alignment,
               fmt::format("payload_alignment = {} is invalid: expected 1 to {}",
                           config.payload_alignment, max_payload_alignment));

@@ -1,9 +1,9 @@
 #include "media/ingest/sources/multicast_socket.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 
+#include "drivers/posix/interface_addresses.h"
 #include "drivers/posix/socket_address.h"
 
 namespace fogrelay::ingest {
@@ -11,15 +11,8 @@ namespace {
 
 // Returns 0 if no interface has `address`.
 unsigned find_interface_with_address(const Address& address) {
-  ifaddrs* list = nullptr;
-  posix::check_system_call(getifaddrs(&list), "cannot list the network interfaces");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr &&
-        entry->ifa_addr->sa_family == posix::get_address_family(address) &&
-        posix::from_socket_address(*entry->ifa_addr, Transport::udp).ip == address.ip) {
-      return if_nametoindex(entry->ifa_name);
-    }
+  for (const posix::InterfaceAddress& entry : posix::list_interface_addresses()) {
+    if (entry.address.ip == address.ip) return if_nametoindex(entry.interface_name.c_str());
   }
   return 0;
 }

@@ -13,7 +13,7 @@ struct SrtApi {
       fmt::format("libsrt.so.{}.{}", SRT_VERSION_MAJOR, SRT_VERSION_MINOR).c_str()};
 
   FOGRELAY_IMPORT(srt_accept);
-  FOGRELAY_IMPORT(srt_bind);
+  FOGRELAY_IMPORT(srt_bind_acquire);
   FOGRELAY_IMPORT(srt_cleanup);
   FOGRELAY_IMPORT(srt_close);
   FOGRELAY_IMPORT(srt_connect);

@@ -6,6 +6,7 @@
 
 #include "base/map_lookup.h"
 #include "drivers/posix/clock.h"
+#include "drivers/posix/descriptor_limit.h"
 #include "media/playback/cdn/cdn_responder.h"
 #include "wire/overflow_url.h"
 
@@ -40,7 +41,7 @@ std::string describe_cmaf_stream(std::string_view name) {
 PullServer::PullServer(PullServerConfig config, KeyRing keys)
     : config_(std::move(config)),
       server_({.address = config_.address,
-               .max_connection_count = max_connection_count,
+               .max_connection_count = posix::fit_connection_count(max_connection_count),
                .max_body_size = 0,
                .tls_context = config_.tls_context,
                .accepts_http2 = true}),
