@@ -13,9 +13,9 @@ SEGMENT_DURATION_S = 1.92  # A whole number of video frames and of audio frames.
 LANGUAGES = ["en", "de"]
 
 
-def install_packages() -> None:
-    lock_path = EXAMPLE_DIRECTORY / "package-lock.json"
-    installed_path = NODE_MODULES / ".package-lock.json"
+def install_packages(directory: Path = EXAMPLE_DIRECTORY) -> None:
+    lock_path = directory / "package-lock.json"
+    installed_path = directory / "node_modules" / ".package-lock.json"
     with lock_path.open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if (
@@ -23,7 +23,7 @@ def install_packages() -> None:
             or installed_path.stat().st_mtime < lock_path.stat().st_mtime
         ):
             command = ["npm", "ci", "--silent", "--ignore-scripts", "--no-audit", "--no-fund"]
-            subprocess.run(command, cwd=EXAMPLE_DIRECTORY, check=True)
+            subprocess.run(command, cwd=directory, check=True)
 
 
 def list_encoder_arguments(rates_kbps: list[int], size: str = "320x180") -> list[str]:

@@ -25,6 +25,7 @@ export class AudioMenu {
   #languages = [];
   /** @type {{index: number, language?: string}} */
   #preference;
+  #selectedIndex = 0;
 
   /**
    * @param {HTMLSelectElement} menu
@@ -38,7 +39,7 @@ export class AudioMenu {
     menu.addEventListener("change", () => {
       const index = menu.selectedIndex;
       this.#preference = { index, language: this.#languages[index] };
-      selectTrack(index);
+      selectTrack((this.#selectedIndex = index));
     });
   }
 
@@ -62,6 +63,8 @@ export class AudioMenu {
     const { index, language } = this.#preference;
     const matchIndex = languages.findIndex((candidate) => candidate === language);
     menu.selectedIndex = languages[index] === language ? index : Math.max(0, matchIndex);
-    this.#selectTrack(Math.max(0, menu.selectedIndex));
+    // Until the next match lists its tracks, they are presumed to have the previous order.
+    if (languages.length > 0) this.#selectedIndex = menu.selectedIndex;
+    this.#selectTrack(this.#selectedIndex);
   }
 }

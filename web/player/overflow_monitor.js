@@ -11,6 +11,8 @@ const MAX_STALE_SEGMENT_COUNT = 300; // A longer step back is a new timeline.
 
 /** Serves all playbacks of one overflow URL. */
 export class OverflowMonitor {
+  /** Between two matches, a playlist that has ended is the previous match. */
+  requiresLivePlaylist = false;
   #progressTime = 0;
   #timeoutMs = MIN_TIMEOUT_MS;
   /** @type {{id: string, changeTime: number, hasEnded: boolean, wasLive: boolean} | undefined} */
@@ -62,11 +64,19 @@ export class OverflowMonitor {
   acceptPlaylist({ live, partTarget, endSN, lastPartSn, lastPartIndex }) {
     const id = [endSN, lastPartSn, lastPartIndex].join();
     // Only a live playlist has parts, so this one has the video of an earlier match.
-    const isOfEndedMatch = !live && partTarget > 0;
+    const isOfEndedMatch = !live && (partTarget > 0 || this.requiresLivePlaylist);
     if (!this.#playlist && (isOfEndedMatch || id === this.#exhaustedPlaylistId)) return false;
     const changeTime = id === this.#playlist?.id ? this.#playlist.changeTime : performance.now();
     this.#playlist = { id, changeTime, hasEnded: !live, wasLive: live || !!this.#playlist?.wasLive };
     return true;
+  }
+
+  /**
+   * True if the last accepted playlist has not grown for longer than RFC 8216, 6.2.1 allows.
+   * @param {number} targetDurationSeconds
+   */
+  hasPlaylistStopped(targetDurationSeconds) {
+    return performance.now() - (this.#playlist?.changeTime ?? Infinity) > 1500 * targetDurationSeconds;
   }
 
   /**

@@ -2,13 +2,12 @@
 import { AudioMenu } from "../player/audio_menu.js";
 import { connectCaptionMenu } from "../player/caption_menu.js";
 import { getElement, setText } from "../player/status_view.js";
+import { DEFAULT_STREAM_NAME } from "./cmaf_settings.js";
 import { formatBitrate } from "./statistics_panel.js";
 
 /** @import {FogrelayPlayer} from "../package/index.js" */
 
 const REWIND_SECONDS = 10;
-const DEFAULT_STREAM_NAME = "main"; // An origin's default, which tells a viewer nothing.
-
 const LANGUAGE_KEY = "fogrelay-language";
 
 const getMenu = (/** @type {string} */ id) => /** @type {HTMLSelectElement} */ (getElement(id));
@@ -60,6 +59,11 @@ export function connectMatchMenu(player) {
     history.replaceState(null, "", url);
     player.selectStream(menu.value);
   };
+  // Full screen hides the header.
+  const header = menu.parentElement;
+  document.addEventListener("fullscreenchange", () =>
+    (document.fullscreenElement ? getElement("toolbar") : header)?.append(menu),
+  );
   player.addEventListener("streams", ({ detail: { streams } }) => {
     const names = streams.map(({ name }) => name);
     const name = player.getStreamName();
@@ -108,7 +112,12 @@ export function connectTrackMenus(player, video) {
   const audioMenu = new AudioMenu(getMenu("audio"), (index) => player.selectAudioTrack(index), readLanguage());
   getMenu("audio").addEventListener("change", () => storeLanguage(audioMenu.preferredLanguage));
   player.addEventListener("audiotracks", ({ detail }) => audioMenu.setTracks(detail));
-  connectCaptionMenu(video, getMenu("captions"));
+  const clearCaptionMenu = connectCaptionMenu(video, getMenu("captions"));
+  let streamName = player.getStreamName();
+  player.addEventListener("streams", () => {
+    if (streamName && streamName !== player.getStreamName()) clearCaptionMenu();
+    streamName = player.getStreamName();
+  });
   getElement("unmute").onclick = () => (video.muted = false);
   video.onvolumechange = () => (getElement("unmute").hidden = !video.muted);
 }
@@ -124,7 +133,12 @@ export function connectReplayButtons(player, video) {
     const { name } = player.getState();
     const canSeek = video.seekable.length > 0 && name !== "overflow";
     getElement("rewind").toggleAttribute("disabled", !canSeek);
-    getElement("live").toggleAttribute("disabled", player.isLive() && name !== "paused");
+    const button = getElement("live");
+    const isLive = player.isLive() && name !== "paused";
+    // A disabled button would lose the focus of the remote control.
+    const hasRemoteFocus = button.matches(".has-remote :focus");
+    button.toggleAttribute("disabled", isLive && !hasRemoteFocus);
+    button.setAttribute("aria-disabled", String(isLive));
   };
   video.addEventListener("timeupdate", updateButtons);
   player.addEventListener("statechange", updateButtons);

@@ -54,7 +54,7 @@ export function connectRemoteControl(video) {
     if (!step || event.altKey || event.ctrlKey || event.metaKey || event.target === video) return;
     event.preventDefault(); // A closed menu would change its value.
     classList.add("has-remote");
-    moveFocus(step);
+    moveFocus(getComputedStyle(getElement("toolbar")).flexDirection === "row-reverse" ? -step : step);
   });
   // A control that becomes hidden or disabled loses the focus.
   new MutationObserver(() => {

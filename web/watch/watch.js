@@ -1,9 +1,11 @@
 // The page of `fogrelay web`. docs/browser.md lists its parameters.
 import { FogrelayPlayer } from "../package/src/index.js";
-import { createFailureState } from "../package/src/player_state.js";
-import { describeError, fetchResource } from "../package/src/resource_loading.js";
+import { createImporter } from "../package/src/module_import.js";
+import { createFailureState, createLoadingState } from "../package/src/player_state.js";
+import { describeError, fetchResource, retryOperation } from "../package/src/resource_loading.js";
 import { isToken } from "../package/src/token_renewal.js";
 import { getElement, setText, updateMessageLayer } from "../player/status_view.js";
+import { fetchSettings, isOwnManifest } from "./cmaf_settings.js";
 import {
   connectMatchMenu,
   connectQualityMenu,
@@ -74,18 +76,40 @@ function reloadForFormat(isCmaf) {
   location.replace(url);
 }
 
-/** @param {api.PlayerOptions} options */
-async function createCmafPlayer(options) {
-  const { createPlayer } = await import("./cmaf_page.js");
-  return /** @type {EventTarget} */ (await createPlayer(options));
+/**
+ * Without an edge and without an MPEG-TS playlist on the CDN, only cmaf.json can tell the format.
+ * @param {api.FogrelayPlayer} player
+ */
+function detectFormatInOutage(player) {
+  player.addEventListener("notice", async ({ detail }) => {
+    if (detail.name !== "servers_unreachable" || player.getStreams().length > 0) return;
+    const streamName = player.getStreamName();
+    const settings = await fetchSettings(streamName).catch(console.warn);
+    const hasVideo = player.getState().name === "overflow";
+    if (settings?.manifestUrl && isOwnManifest(settings, streamName, []) && !hasVideo) reloadForFormat(true);
+  });
 }
 
-/** @param {unknown} error */
-function showFailure(error) {
-  const { message, detail } = createFailureState(describeError(error));
+/** @param {api.PlayerState} state */
+function showCause({ message, detail }) {
   setText("message", message);
   setText("cause", detail);
 }
+
+/** @param {api.PlayerOptions} options */
+async function createCmafPlayer(options) {
+  /** @type {<Result>(load: () => Promise<Result>) => Promise<Result>} */
+  const loadResource = (load) =>
+    retryOperation(load, (cause) => showCause(createLoadingState(cause)), new AbortController().signal, window);
+  const [{ createPlayer }, settings] = await Promise.all([
+    loadResource(createImporter(() => import("./cmaf_page.js"))),
+    loadResource(() => fetchSettings(options.stream ?? "")),
+  ]);
+  return /** @type {EventTarget} */ (await createPlayer(options, settings));
+}
+
+/** @param {unknown} error */
+const showFailure = (error) => showCause(createFailureState(describeError(error)));
 
 async function startPlayer() {
   const token = getLinkToken();
@@ -98,6 +122,7 @@ async function startPlayer() {
   if (!instance) return;
   const player = /** @type {api.FogrelayPlayer} */ (instance);
   player.addEventListener("wrongformat", ({ detail }) => reloadForFormat(detail.isCmaf));
+  if (!parameters.has("cmaf")) detectFormatInOutage(player);
   Object.assign(window, { fogrelayPlayer: player });
   connectMessage(player);
   connectMatchMenu(player);

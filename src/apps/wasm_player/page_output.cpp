@@ -88,6 +88,11 @@ void PageOutput::report_held_chunk() {
   if (!cursor_) post_message({{"type", "heldChunk"}});
 }
 
+void PageOutput::handle_suspension() {
+  messages_.handle_suspension();
+  if (gateway_) gateway_->handle_notice(now_, PlayerNotice::waiting);
+}
+
 void PageOutput::restart_output() {
   cursor_ ? cursor_->restart_at_random_access() : segment_writer_.restart_output();
 }

@@ -31,7 +31,7 @@ class PageOutput final : public PlayerOutput {
   void set_servers_unreachable(bool is_unreachable) {
     messages_.set_servers_unreachable(is_unreachable);
   }
-  void handle_suspension() { messages_.handle_suspension(); }  // See Player::set_suspended.
+  void handle_suspension();  // See Player::set_suspended.
   // Outputs MPEG-TS instead of segments. Call it before the first chunk.
   void select_transport_stream() { cursor_.emplace(); }
   // Outputs a CMAF stream's objects on request instead of segments. Call it before the first chunk.

@@ -45,6 +45,14 @@ std::vector<TrackId> read_excluded_tracks(const nlohmann::json& message) {
   return track_ids;
 }
 
+cmaf_gateway::ClientTraffic read_traffic(const nlohmann::json& message) {
+  return {.played_size = message.at("playedBytes"),
+          .gap_count = message.at("skippedCount"),
+          .served_size = message.at("storeBytes"),
+          .cdn_size = message.at("cdnBytes"),
+          .announced_cdn_size = message.at("announcedCdnBytes")};
+}
+
 std::vector<std::string> list_edge_names(const ClusterInfo& cluster) {
   std::vector<std::string> names;
   for (const Site& site : cluster.sites) {
@@ -56,7 +64,7 @@ std::vector<std::string> list_edge_names(const ClusterInfo& cluster) {
 nlohmann::json describe_streams(const Catalog& catalog) {
   nlohmann::json streams = nlohmann::json::array();
   for (const CatalogStream& stream : catalog.streams) {
-    streams.push_back({{"name", stream.name}});
+    streams.push_back({{"name", stream.name}, {"isCmaf", stream.format == TrackFormat::cmaf}});
     for (const CatalogTrack& track : stream.renditions) {
       streams.back()["renditions"].push_back(
           {{"trackId", track.id.value}, {"bitrateKbps", track.mean_rate.bits_per_second / 1000}});
@@ -83,6 +91,8 @@ void PageSession::start_player(std::shared_ptr<const ClusterInfo> cluster) {
   const nlohmann::json& options = options_;
   output_.emplace(list_edge_names(*cluster));
   stream_name_error_.clear();
+  subscription_policy_ = {};
+  is_suspension_requested_ = is_suspended_ = false;
   player::PlayerConfig config;
   config.cluster = std::move(cluster);
   config.random_seed = generate_system_seed();
@@ -96,12 +106,11 @@ void PageSession::start_player(std::shared_ptr<const ClusterInfo> cluster) {
     stream_name_error_ = fmt::format("\"{:.64}\" is not a stream name", config.stream_name);
     config.stream_name = unknown_stream_name;
   }
-  const playback::CdnFallback fallback =
-      playback::create_cdn_fallback(config.cluster->settings, config.stream_name,
-                                    Random{generate_system_seed()}.generate_fraction());
-  output_->set_cdn_fallback(fallback);
+  fallback_ = playback::create_cdn_fallback(config.cluster->settings, config.stream_name,
+                                            Random{generate_system_seed()}.generate_fraction());
+  output_->set_cdn_fallback(fallback_);
   if (const double timeout_ms = options.value("cdnTimeoutMs", 0.0); timeout_ms > 0)
-    output_->select_gateway(from_seconds(timeout_ms / 1000), fallback.delay);
+    output_->select_gateway(from_seconds(timeout_ms / 1000), fallback_.delay);
   config.max_rate = read_max_rate(options);
   config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));
@@ -156,15 +165,33 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     output_->get_segment_writer().select_audio_track(message.at("index"));
   } else if (type == "request" || type == "bufferLevel") {
     output_->handle_gateway_message(message);
+  } else if (type == "traffic") {
+    subscription_policy_.update_state(now_, read_traffic(message), player_->get_downlink_use());
+    update_suspension();
+  } else if (type == "setSuspended") {
+    is_suspension_requested_ = message.at("isSuspended");
+    update_suspension();
   } else if (type == "restartMedia") {
     output_->restart_output();
   }
+}
+
+void PageSession::update_suspension() {
+  const bool is_suspended = is_suspension_requested_ || subscription_policy_.is_suspended();
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended) return;
+  player_->set_suspended(now_, is_suspended);
+  if (is_suspended) output_->handle_suspension();
 }
 
 void PageSession::handle_timeout() {
   player_->handle_timeout(now_);
   network_.check_connections();
   if (now_ < status_time_) return;
+  // A player that waits gets no chunk, from which its output would learn the format.
+  const std::string stream_name = options_.at("stream");
+  const CatalogStream* stream = find_stream(player_->get_catalog(), stream_name);
+  if (stream != nullptr) output_->accept_format(stream->format);
+  output_->set_servers_unreachable(player_->are_servers_unreachable());
   output_->handle_timeout();
   status_time_ = std::min(now_ + status_interval, output_->get_next_timeout());
   post_status();
@@ -234,6 +261,8 @@ void PageSession::post_status() {
   if (!stream_name_error_.empty() && status.at("interruptionCause") == "waiting")
     status["interruption"] = stream_name_error_;
   status["streams"] = describe_streams(player_->get_catalog());
+  status["cdnPlaylistUrls"] = fallback_.playlist_urls;
+  status["cdnDelayMs"] = to_milliseconds(fallback_.delay);
   status["hasUnknownHost"] = std::exchange(has_unknown_host_, false);
   status["areServersUnreachable"] = player_->are_servers_unreachable();
   status["connectionCount"] = network_.get_open_count();

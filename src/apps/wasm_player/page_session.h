@@ -6,6 +6,7 @@
 #include "base/pause_detector.h"
 #include "drivers/wasm/browser_network.h"
 #include "drivers/wasm/cluster_description.h"
+#include "media/cmaf_gateway/subscription_policy.h"
 #include "roles/player/player.h"
 
 namespace fogrelay::wasm_player {
@@ -39,6 +40,7 @@ class PageSession final : private wasm::ConnectionHost {
   void start_player(std::shared_ptr<const ClusterInfo> cluster);
   void change_stream(const nlohmann::json& message);
   void update_addresses(std::string_view description_text);
+  void update_suspension();
   void post_status();
 
   TimePoint now_;
@@ -49,7 +51,11 @@ class PageSession final : private wasm::ConnectionHost {
   wasm::BrowserNetwork network_;
   HostNetwork host_network_;  // A service uses it instead.
   nlohmann::json options_;
+  playback::CdnFallback fallback_;
   std::optional<PageOutput> output_;
+  cmaf_gateway::SubscriptionPolicy subscription_policy_;
+  bool is_suspension_requested_ = false;  // By the host.
+  bool is_suspended_ = false;
   PauseDetector pause_detector_;
   std::unique_ptr<player::Player> player_;
 };

@@ -60,6 +60,8 @@ void StatusNotices::report_denial(TimePoint now) {
 
 void StatusNotices::report_network_state(TimePoint now, TransportSelector& transport,
                                          const LinkEstimator& link) {
+  are_edges_silent_ = std::ranges::all_of(
+      client_.get_edges(), [&](const EdgeConnection& edge) { return edge.is_silent(now); });
   const bool is_unreachable = transport.are_servers_unreachable(now);
   if (std::exchange(are_servers_unreachable_, is_unreachable) != is_unreachable) {
     output_.report_notice(
@@ -114,6 +116,8 @@ void StatusNotices::report_session_denial(DenialCause cause) {
 void StatusNotices::collect_metrics(MetricSink& sink) const {
   sink.add_count("player_access_denied", "1 while edges refuse the viewer token.",
                  is_denied() || (stream_error_ == StreamError::forbidden && !lease_.is_active()));
+  sink.add_count("player_edges_silent", "1 while no edge answers the player's requests.",
+                 are_edges_silent_);
   sink.add_count("player_starved", "1 while edges refuse stripes that the player lacks.",
                  is_starved_);
 }

@@ -41,6 +41,7 @@ class StatusNotices {
   EdgeClient& client_;
   const SchedulerSet& schedulers_;
   std::string overflow_url_;
+  bool are_edges_silent_ = false;
   bool are_servers_unreachable_ = false;
   bool is_downlink_slow_ = false;
   bool is_starved_ = false;

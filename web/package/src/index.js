@@ -4,6 +4,7 @@ import { Cta608Parser } from "@svta/cml-608";
 import { CaptionTracks } from "../../player/caption_tracks.js";
 import { combineLimits } from "../../player/cdn_source.js";
 import { CdnStandby } from "./cdn_standby.js";
+import { CdnTakeover } from "./cdn_takeover.js";
 import { describeAudioSupport, MediaSourceClass } from "./media_buffer.js";
 import { MediaElement } from "./media_element.js";
 import { ModuleSession } from "./module_session.js";
@@ -14,6 +15,10 @@ import { RenditionCeiling } from "./rendition_ceiling.js";
 
 /** @import * as api from "../index.js" */
 /** @import {ModuleEvent, ModuleMessage, Status} from "./messages.js" */
+/** @import {AudioTracks} from "../../player/audio_tracks.js" */
+
+/** @type {AudioTracks} */
+const NO_AUDIO_TRACKS = { languages: [], descriptionIndices: [] };
 
 /** @implements {Omit<api.FogrelayPlayer, keyof EventTarget>} */
 export class FogrelayPlayer extends EventTarget {
@@ -23,6 +28,7 @@ export class FogrelayPlayer extends EventTarget {
   #media;
   #captions;
   #standby;
+  #takeover = new CdnTakeover();
   #counters;
   #streamName;
   #moduleStreamName = ""; // It lags behind #streamName until the module has confirmed a change.
@@ -30,7 +36,7 @@ export class FogrelayPlayer extends EventTarget {
   /** @type {api.Stream[]} */
   #streams = [];
   #audioIndex = 0;
-  #audioTracksText = JSON.stringify({ languages: [], descriptionIndices: [] });
+  #audioTracksText = JSON.stringify(NO_AUDIO_TRACKS);
   /** @type {Status | undefined} */
   #status;
   /** @type {number | null} */
@@ -107,11 +113,11 @@ export class FogrelayPlayer extends EventTarget {
     this.#bitrateKbps = null;
     this.#audioIndex = 0;
     this.#ceiling.clearExclusions();
-    this.#media.clearMedia();
-    this.#media.setOverflowUrls([]);
+    this.#media.leaveMatch();
     this.#setState(states.CONNECTING_STATE);
     this.#standby.selectStream(stream);
     this.#session.postMessage({ type: "setStream", ...this.#getOutputOptions() });
+    this.#setAudioTracks(NO_AUDIO_TRACKS);
     this.#emitEvent("streams", { streams: this.getStreams() });
   }
 
@@ -161,6 +167,7 @@ export class FogrelayPlayer extends EventTarget {
   #handleMessage(message) {
     if (message.type === "streamChanged") {
       this.#moduleStreamName = message.stream;
+      this.#takeover = new CdnTakeover();
       return this.#media.clearMedia();
     }
     if (this.#moduleStreamName !== this.#streamName) return;
@@ -168,6 +175,7 @@ export class FogrelayPlayer extends EventTarget {
       case "segment":
         return this.#media.appendSegment(message);
       case "heldChunk":
+        this.#takeover.handleChunk();
         return this.#media.handleHeldChunk();
       case "captionData":
         return this.#media.hasOverflowSource ? undefined : this.#captions.addFrame(message);
@@ -176,13 +184,14 @@ export class FogrelayPlayer extends EventTarget {
       case "event":
         return this.#handleEvent(message);
       case "status":
-        return this.#handleStatus(message);
+        return this.#handleStatus(this.#takeover.reviseStatus(message));
     }
   }
 
   /** @param {ModuleEvent} event */
   #handleEvent(event) {
     this.#counters.handleEvent(event);
+    if (event.name === "play") this.#takeover.handleChunk();
     if (event.name === "rendition") {
       this.#bitrateKbps = event.detail.bitrateKbps;
       this.#media.clearDecodingErrors();
@@ -195,18 +204,16 @@ export class FogrelayPlayer extends EventTarget {
     this.#status = status;
     this.#counters.handleStatus(status);
     // After admission the overflow continues until the player's own first segment.
-    if (["denied", "ended"].includes(status.interruptionCause)) {
+    if (status.interruptionCause === "denied") {
       this.#media.setOverflowUrls([]);
     } else if (status.interruption && status.overflowUrls !== null) {
-      this.#media.setOverflowUrls(status.overflowUrls);
+      this.#media.setOverflowUrls(status.overflowUrls, status.interruptionCause === "ended");
+    } else if (status.interruptionCause === "ended") {
+      this.#media.finishOverflow();
     }
     this.#media.checkProgress(this.#getSelection(status.cdnMaxBitrateKbps));
     const { audioLanguages: languages, descriptionIndices } = status;
-    const audioTracks = this.#media.overflowAudioTracks ?? { languages, descriptionIndices };
-    if (JSON.stringify(audioTracks) !== this.#audioTracksText) {
-      this.#audioTracksText = JSON.stringify(audioTracks);
-      this.#emitEvent("audiotracks", JSON.parse(this.#audioTracksText));
-    }
+    this.#setAudioTracks(this.#media.overflowAudioTracks ?? { languages, descriptionIndices });
     // Between two matches the module has no catalog.
     if (status.streams.length > 0 && JSON.stringify(status.streams) !== JSON.stringify(this.#streams)) {
       this.#streams = status.streams;
@@ -215,6 +222,13 @@ export class FogrelayPlayer extends EventTarget {
     this.#setState(
       this.#avoidUndecodableRendition(states.deriveState(status, this.#media, this.#streamName, this.#state)),
     );
+  }
+
+  /** @param {AudioTracks} audioTracks */
+  #setAudioTracks(audioTracks) {
+    if (JSON.stringify(audioTracks) === this.#audioTracksText) return;
+    this.#audioTracksText = JSON.stringify(audioTracks);
+    this.#emitEvent("audiotracks", JSON.parse(this.#audioTracksText));
   }
 
   /** @param {number} cdnMaxBitrateKbps */

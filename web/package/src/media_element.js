@@ -9,6 +9,7 @@ import { StallDetector } from "./stall_detector.js";
 /** @import {AudioTracks} from "../../player/audio_tracks.js" */
 /** @import {CaptionTracks} from "../../player/caption_tracks.js" */
 /** @import {Segment} from "./messages.js" */
+/** @import {CdnProblem} from "./player_state.js" */
 /** @import {Selection} from "./overflow_playback.js" */
 
 const PROGRESS_TIMEOUT_MS = 1000;
@@ -24,6 +25,8 @@ export class MediaElement {
   decodingErrorCount = 0;
   /** @type {AudioTracks | undefined} Set from the overflow's first playlist to the player's own video. */
   overflowAudioTracks;
+  /** @type {CdnProblem | undefined} Why the overflow has last stopped. Its next progress clears it. */
+  overflowProblem;
   #video;
   #captions;
   #originalPoster;
@@ -36,6 +39,8 @@ export class MediaElement {
   #overflowUrl = "";
   #cdnSelector = new CdnSelector();
   #overflowStartTime = -Infinity;
+  /** @type {number | undefined} When the overflow has played an ended match's last picture. */
+  #overflowEndTime;
   #overflowMonitor = new OverflowMonitor();
   #mediaTime = 0;
   #progressTime = -Infinity;
@@ -124,6 +129,7 @@ export class MediaElement {
     if (video.currentTime !== this.#mediaTime && !video.seeking && video.played.length > 0) {
       this.#progressTime = performance.now();
       this.#overflowMonitor.handleProgress();
+      this.overflowProblem = undefined;
       this.decodingErrorCount = 0;
       this.hasPlayed = true;
       this.#stallDetector.resetDuration();
@@ -140,6 +146,7 @@ export class MediaElement {
       this.#overflow = new OverflowPlayback(video, {
         getUrl: () => this.#overflowUrl,
         handleFailure: () => this.#handleFailure(),
+        reportProblem: (problem) => (this.overflowProblem = problem),
         captions: this.#captions,
         monitor: this.#overflowMonitor,
       });
@@ -147,15 +154,28 @@ export class MediaElement {
     this.#overflow?.setSelection(selection);
   }
 
-  /** @param {string[]} urls One of them plays until the next segment. */
-  setOverflowUrls(urls) {
+  /**
+   * @param {string[]} urls One of them plays until the next segment.
+   * @param {boolean} hasMatchEnded
+   */
+  setOverflowUrls(urls, hasMatchEnded = false) {
     const url = this.#cdnSelector.selectUrl(urls);
     const isRenewal = isSameStreamUrl(url, this.#overflowUrl);
     this.#overflowUrl = url;
-    if (isRenewal) return;
-    if (this.#overflow) this.#removeSource();
-    this.#overflowStartTime = -Infinity;
-    this.#overflowMonitor = new OverflowMonitor();
+    this.#overflowEndTime = undefined;
+    if (!url) this.overflowProblem = undefined;
+    if (!isRenewal) {
+      if (this.#overflow) this.#removeSource();
+      this.#overflowStartTime = -Infinity;
+      this.#overflowMonitor = new OverflowMonitor();
+    }
+    this.#overflowMonitor.requiresLivePlaylist = hasMatchEnded;
+  }
+
+  /** Call it several times a second after the end of a match. The overflow lags, so it plays on for its latency. */
+  finishOverflow() {
+    this.#overflowEndTime ??= performance.now() + 1000 * (this.#overflow?.getLatencySeconds() ?? 0);
+    if (!this.#overflow || this.isPaused || performance.now() >= this.#overflowEndTime) this.setOverflowUrls([]);
   }
 
   /** @param {Segment} segment */
@@ -188,10 +208,18 @@ export class MediaElement {
     this.#captions.clearCaptions();
   }
 
+  /** Removes all that belongs to the present match, also its last picture. */
+  leaveMatch() {
+    this.setOverflowUrls([]);
+    this.clearMedia();
+    this.overflowAudioTracks = this.overflowProblem = undefined;
+    if (this.#originalPoster) this.#video.poster = this.#originalPoster;
+    else this.#video.removeAttribute("poster");
+  }
+
   destroy() {
     this.#listeners.abort();
-    this.clearMedia();
-    this.#video.poster = this.#originalPoster;
+    this.leaveMatch();
   }
 
   #checkOverflow() {

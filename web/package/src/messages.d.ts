@@ -24,6 +24,10 @@ export type PageMessage =
   | { type: "request"; id: number; target: string; query: Record<string, string>; range: string }
   // The media that the player has ahead. Null if it does not play.
   | { type: "bufferLevel"; seconds: number | null }
+  // The totals of a loader, for cmaf_gateway::SubscriptionPolicy.
+  | ({ type: "traffic" } & Record<"playedBytes" | "skippedCount" | "storeBytes" | "cdnBytes" | "announcedCdnBytes", number>)
+  // A suspended player has left its stream. A change of the stream ends that.
+  | { type: "setSuspended"; isSuspended: boolean }
   | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "sitePort"; port: number }
@@ -70,8 +74,11 @@ export interface Status {
   type: "status";
   interruption: string;
   interruptionCause: string;
-  // Null unless the player waits for admission, and empty if there is no HTTP URL.
+  // Null unless the player waits for admission or is in an outage, and empty if there is no HTTP URL.
   overflowUrls: string[] | null;
+  // The public playlists of the stream, and this player's part of cdn_spread_ms.
+  cdnPlaylistUrls: string[];
+  cdnDelayMs: number;
   cdnMaxBitrateKbps: number;
   // The name of a format that needs transcoding, or an empty text.
   unplayableVideo: string;
@@ -81,7 +88,7 @@ export interface Status {
   hasPlayableStream: boolean;
   audioLanguages: string[];
   descriptionIndices: number[];
-  streams: Stream[];
+  streams: (Stream & { isCmaf: boolean })[];
   // A site has a host name for which the cluster description has no address.
   hasUnknownHost: boolean;
   // Also between two matches, when it is not the cause of the interruption.

@@ -6,8 +6,10 @@ import { OverflowCaptions } from "../../player/overflow_captions.js";
 import { createOverflowSegmentLoader } from "../../player/overflow_segment_loader.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
 import { importHls } from "./hls_loading.js";
+import { describeCdnFailure, STOPPED_SOURCE } from "./player_state.js";
 
 /** @import {OverflowMonitor} from "../../player/overflow_monitor.js" */
+/** @import {CdnProblem} from "./player_state.js" */
 /** @import {CaptionTracks} from "../../player/caption_tracks.js" */
 
 /**
@@ -21,6 +23,7 @@ import { importHls } from "./hls_loading.js";
  * @typedef {object} OverflowOptions
  * @property {() => string} getUrl
  * @property {() => void} handleFailure
+ * @property {(problem: CdnProblem) => void} reportProblem The playback may still recover.
  * @property {CaptionTracks} captions
  * @property {OverflowMonitor} monitor
  */
@@ -72,6 +75,13 @@ export class OverflowPlayback {
     if (!paused && !seeking && played.length > 0) this.#limitLag(MAX_LAG_SECONDS);
   }
 
+  /** From the picture to the present, which can be a segment or a part after the end of the playlist. */
+  getLatencySeconds() {
+    const details = this.#player?.latestLevelDetails;
+    if (!details?.live && !details?.partTarget) return 0;
+    return details.edge - this.#video.currentTime + (details.partTarget || details.targetduration);
+  }
+
   destroy() {
     this.#options.monitor.endPlayback(this.#video);
     this.#listeners.abort();
@@ -98,7 +108,10 @@ export class OverflowPlayback {
     const addListener = (event, listener) =>
       player.on(event, (/** @type {string} */ _event, /** @type {unknown} */ data) => listener(data));
     addListener(Hls.Events.ERROR, (error) => {
-      if (!credentials.retryAfterRefusal(player, error) && error.fatal) this.#reportFailure();
+      if (credentials.retryAfterRefusal(player, error)) return;
+      const hasRequestFailed = /Load(Error|TimeOut)$/.test(error.details);
+      if (hasRequestFailed) this.#options.reportProblem(describeCdnFailure(error.response?.code));
+      if (error.fatal) this.#reportFailure();
     });
     addListener(Hls.Events.MANIFEST_PARSED, () => this.#limitBitrate());
     addListener(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#selectAudioTrack());
@@ -114,9 +127,12 @@ export class OverflowPlayback {
     queueMicrotask(() => this.#listeners.signal.aborted || this.#options.handleFailure());
   }
 
-  /** @param {Parameters<OverflowMonitor["acceptPlaylist"]>[0]} details */
+  /** @param {Parameters<OverflowMonitor["acceptPlaylist"]>[0] & {targetduration: number}} details */
   #handlePlaylist(details) {
-    if (!this.#options.monitor.acceptPlaylist(details)) return this.#reportFailure();
+    const { monitor, reportProblem } = this.#options;
+    const isAccepted = monitor.acceptPlaylist(details);
+    if (!isAccepted || monitor.hasPlaylistStopped(details.targetduration)) reportProblem(STOPPED_SOURCE);
+    if (!isAccepted) return this.#reportFailure();
     // Without a listed track, the only one is in the video's segments.
     this.audioTracks = describeHlsAudio(this.#player.audioTracks) ?? { languages: [""], descriptionIndices: [] };
   }

@@ -3,12 +3,34 @@
 /** @import {PlayerState, StateName} from "../index.js" */
 /** @import {MediaElement} from "./media_element.js" */
 /** @import {Status} from "./messages.js" */
+/** @typedef {{message: string, detail: string}} CdnProblem Why a CDN supplies no video. */
+/** @typedef {Pick<Status, "interruption" | "interruptionCause" | "streams">} Interruption */
 
 const MAX_DECODING_ERROR_COUNT = 2;
 const WAITING_ADVICE = "Keep this page open, and the video starts by itself.";
 const PAUSED_ADVICE = "The video is paused. Press play, and it starts as soon as it can.";
 const PROVIDER_ADVICE = "Please tell the stream's provider.";
 const BROWSER_ADVICE = "Try another browser or device.";
+
+/** @type {CdnProblem} */
+export const STOPPED_SOURCE = {
+  message: `The broadcast is interrupted at its source. ${WAITING_ADVICE}`,
+  detail: "The CDN has no new video",
+};
+
+/** @type {CdnProblem} */
+export const LOADING_FROM_CDN = { message: `Waiting for video. ${WAITING_ADVICE}`, detail: "The video loads from the CDN" };
+
+/**
+ * @param {number | undefined} status Zero or undefined if the CDN did not answer.
+ * @returns {CdnProblem}
+ */
+export function describeCdnFailure(status) {
+  const detail = status ? `The CDN answers with HTTP status ${status}` : "The CDN does not answer";
+  if (status === 404) return { message: `The broadcast has not started, or is interrupted at its source. ${WAITING_ADVICE}`, detail };
+  if (status) return { message: `The video's server (CDN) reports an error. ${WAITING_ADVICE}`, detail };
+  return { message: `The video's server (CDN) does not answer. Check your internet connection. ${WAITING_ADVICE}`, detail };
+}
 
 /** @type {Record<string, [StateName, string]>} By the module's cause of an interruption. */
 const INTERRUPTIONS = {
@@ -26,13 +48,21 @@ const INTERRUPTIONS = {
     "interrupted",
     "Your connection is too slow for this match. Stop other downloads, or try another network.",
   ],
-  silence: ["interrupted", `The broadcast is interrupted at its source. ${WAITING_ADVICE}`],
+  silence: ["interrupted", STOPPED_SOURCE.message],
+};
+
+/** @type {Record<string, string>} By the module's cause of an interruption. */
+const OVERFLOW_CAUSES = {
+  waiting: "you wait for admission",
+  unreachable: "the stream's servers do not answer",
+  silence: "the stream's servers have no video",
 };
 
 /** @type {(name: StateName, message?: string, detail?: string) => PlayerState} */
 export const createState = (name, message = "", detail = "") => ({ name, message, detail });
 
 export const CONNECTING_STATE = createState("connecting", "Connecting.");
+export const STALLED_STATE = createState("interrupted", LOADING_FROM_CDN.message);
 
 /** @type {(detail: string) => PlayerState} */
 export const createLoadingState = (detail) =>
@@ -108,9 +138,8 @@ function explainUnsupportedMedia(status, media) {
  */
 function explainPlayback(status, media) {
   if (media.hasOverflowSource) {
-    const cause =
-      status.interruptionCause === "unreachable" ? "the stream's servers do not answer" : "you wait for admission";
-    const message = `This video is a few seconds behind while ${cause}. It then catches up by itself.`;
+    const cause = OVERFLOW_CAUSES[status.interruptionCause];
+    const message = cause && `This video is a few seconds behind while ${cause}. It then catches up by itself.`;
     return createState("overflow", message);
   }
   if (!media.hasPicture)
@@ -121,10 +150,11 @@ function explainPlayback(status, media) {
 }
 
 /**
- * @param {Status} status
+ * @param {Interruption} status
  * @param {string} streamName
+ * @param {CdnProblem | undefined} cdnProblem Set if the viewer has a CDN.
  */
-function explainInterruption({ interruption, interruptionCause: cause, streams }, streamName) {
+export function explainInterruption({ interruption, interruptionCause: cause, streams }, streamName, cdnProblem) {
   if (
     cause === "waiting" &&
     streamName &&
@@ -135,6 +165,8 @@ function explainInterruption({ interruption, interruptionCause: cause, streams }
       "This match does not exist, or has not started. Check the link, or choose another match.";
     return createState("waiting", message, interruption);
   }
+  // With a working CDN, the wait for admission would not stop the picture.
+  if (cause === "waiting" && cdnProblem) return createState("waiting", cdnProblem.message, cdnProblem.detail);
   const [name, message] = INTERRUPTIONS[cause] ?? [
     cause === "denied" ? cause : "interrupted",
     interruption,
@@ -153,7 +185,8 @@ export function deriveState(status, media, streamName, previousState) {
   const hasFinished = status.interruptionCause === "ended" && media.isAtEnd;
   if (media.isAdvancing && !media.isPaused && !hasFinished) return unsupportedState ?? explainPlayback(status, media);
   if (status.interruption) {
-    const { name, message, detail } = explainInterruption(status, streamName);
+    const cdnProblem = media.overflowProblem ?? (media.hasOverflowSource ? LOADING_FROM_CDN : undefined);
+    const { name, message, detail } = explainInterruption(status, streamName, cdnProblem);
     return createState(name, media.isPaused ? message.replace(WAITING_ADVICE, PAUSED_ADVICE) : message, detail);
   }
   if (unsupportedState) return unsupportedState;
@@ -162,7 +195,5 @@ export function deriveState(status, media, streamName, previousState) {
     return createState("paused", "The match is live, and the video is paused. Press play to watch.");
   }
   if (media.isPaused || (media.hasPlayed && media.isSuspended)) return createState("paused");
-  return media.hasPlayed
-    ? createState("interrupted", `Waiting for video. ${WAITING_ADVICE}`)
-    : CONNECTING_STATE;
+  return media.hasPlayed ? STALLED_STATE : CONNECTING_STATE;
 }

@@ -7,12 +7,15 @@ import { describeError } from "../resource_loading.js";
 import { CdnHosts } from "./cdn_hosts.js";
 import { connectDash } from "./dash_loader.js";
 import { connectHls } from "./hls_loader.js";
+import { ManifestCheck } from "./manifest_check.js";
 import { ObjectExchange } from "./object_exchange.js";
+import { findVersionProblem } from "./player_versions.js";
 import { connectShaka } from "./shaka_loader.js";
 import { VideoSelection } from "./video_selection.js";
 
 /** @import * as api from "../../cmaf.js" */
 /** @import {ModuleEvent, ModuleMessage, Source, Status} from "../messages.js" */
+/** @import {Interruption} from "../player_state.js" */
 /** @import {PlayerAdapter} from "./video_selection.js" */
 
 const MIN_CDN_TIMEOUT_MS = 500;
@@ -61,8 +64,11 @@ export class FogrelayGateway extends EventTarget {
   #cdnMaxBitrateKbps = 0;
   /** @type {number[]} */
   #excludedTrackIds = [];
-  /** @type {api.Stream[]} */
+  /** @type {Status["streams"]} */
   #streams = [];
+  #interruptionCause = "";
+  #areServersUnreachable = false;
+  #manifestCheck = new ManifestCheck();
   /** @type {VideoSelection | undefined} */
   #selection;
   /** @type {PlayerAdapter | undefined} */
@@ -71,7 +77,7 @@ export class FogrelayGateway extends EventTarget {
   #exchanges = new Map();
   #lastRequestId = 0;
   #counters = {
-    ...{ storeBytes: 0, cdnBytes: 0, continuedCount: 0, abortedCount: 0 },
+    ...{ storeBytes: 0, cdnBytes: 0, announcedCdnBytes: 0, continuedCount: 0, abortedCount: 0 },
     ...{ playedCount: 0, skippedCount: 0, fogBytes: 0, edgeBytes: 0 },
   };
 
@@ -101,21 +107,21 @@ export class FogrelayGateway extends EventTarget {
   /** @param {any} hls */
   attachHls(hls) {
     checkArgument(Boolean(hls?.config?.loader), "hls must be an instance of Hls");
-    this.#attachPlayer(() => connectHls(this, hls));
+    this.#attachPlayer(findVersionProblem("hls.js", hls.constructor.version), () => connectHls(this, hls));
   }
 
   /** @type {(player: any, shaka: any) => void} */
   attachShaka(player, shaka) {
     checkArgument(Boolean(shaka?.net?.NetworkingEngine), "shaka must be the namespace of Shaka Player");
     checkArgument(player instanceof shaka.Player, "player must be an instance of shaka.Player");
-    this.#attachPlayer(() => connectShaka(this, player, shaka));
+    this.#attachPlayer(findVersionProblem("Shaka Player", shaka.Player.version), () => connectShaka(this, player, shaka));
   }
 
   /** @param {any} player */
   attachDash(player) {
     checkArgument(typeof player?.extend === "function", "player must be a MediaPlayer of dash.js");
     checkArgument(!player.isReady(), "attachDash must be called before player.initialize");
-    this.#attachPlayer(() => connectDash(this, player));
+    this.#attachPlayer(findVersionProblem("dash.js", player.getVersion()), () => connectDash(this, player));
   }
 
   /** @param {string | URL} url */
@@ -131,8 +137,9 @@ export class FogrelayGateway extends EventTarget {
     if (request.method !== "GET" || !this.coversUrl(request.url)) return fetch(request);
     const id = ++this.#lastRequestId;
     const exchange = new ObjectExchange(request, this.#hosts, this.#counters, () => this.#exchanges.delete(id));
+    const { pathname, search, searchParams } = new URL(request.url);
+    this.#manifestCheck.addRequest(pathname, this.#source, this.#outputOptions.stream || (this.#streams[0]?.name ?? ""));
     if (this.#session.isRunning) {
-      const { pathname, search, searchParams } = new URL(request.url);
       const range = request.headers.get("range") ?? "";
       const query = Object.fromEntries(searchParams);
       this.#exchanges.set(id, exchange);
@@ -147,10 +154,25 @@ export class FogrelayGateway extends EventTarget {
     return { ...this.#state };
   }
 
+  /**
+   * For the project's own page, which is why cmaf.d.ts omits it. The cause "manifest" is that of ManifestCheck.
+   * @returns {Interruption & Pick<Status, "areServersUnreachable">}
+   */
+  getInterruption() {
+    return {
+      interruption: this.#state.detail,
+      interruptionCause: this.#interruptionCause,
+      areServersUnreachable: this.#areServersUnreachable,
+      streams: this.#streams,
+    };
+  }
+
   getStatistics() {
     const renditions = this.#streams.flatMap((stream) => stream.renditions);
     const rendition = renditions.find(({ trackId }) => trackId === this.#source.trackId);
-    return { ...this.#counters, bitrateKbps: rendition?.bitrateKbps ?? null };
+    const statistics = { ...this.#counters, bitrateKbps: rendition?.bitrateKbps ?? null };
+    Reflect.deleteProperty(statistics, "announcedCdnBytes");
+    return statistics;
   }
 
   getManifestUrl() {
@@ -161,6 +183,7 @@ export class FogrelayGateway extends EventTarget {
   selectStream(stream, cdnUrls) {
     checkArgument(typeof stream === "string", `stream must be a string, not ${stream}`);
     if (cdnUrls) this.#setOrigins(parseOrigins(cdnUrls));
+    this.#manifestCheck.clearEvidence();
     if (stream === this.#outputOptions.stream || this.#state.name === "failed") return;
     this.#outputOptions.stream = stream;
     this.#source = UNKNOWN_SOURCE;
@@ -189,9 +212,17 @@ export class FogrelayGateway extends EventTarget {
     this.#leaveToCdn("destroyed", "");
   }
 
-  /** @param {() => PlayerAdapter} connectPlayer */
-  #attachPlayer(connectPlayer) {
+  /**
+   * @param {string} versionProblem Unless it is empty, the player keeps its own loader.
+   * @param {() => PlayerAdapter} connectPlayer
+   */
+  #attachPlayer(versionProblem, connectPlayer) {
     checkArgument(!this.#selection, "this gateway already has a player; create a gateway for each one");
+    if (versionProblem) {
+      console.warn(`fogrelay: the video plays from the CDN, because ${versionProblem}`);
+      this.#session.stopSession();
+      return this.#leaveToCdn("failed", versionProblem);
+    }
     this.#adapter = connectPlayer();
     this.#selection = new VideoSelection(this.#adapter);
   }
@@ -219,6 +250,7 @@ export class FogrelayGateway extends EventTarget {
       case "responseEnd":
       case "responseMissing": {
         const exchange = this.#exchanges.get(message.id);
+        if (message.type === "responseData") this.#manifestCheck.clearEvidence();
         if (message.type === "responseMissing") this.#exchanges.delete(message.id);
         return exchange?.handleMessage(message);
       }
@@ -246,7 +278,8 @@ export class FogrelayGateway extends EventTarget {
   }
 
   /** @param {Status} status */
-  #handleStatus({ streams, cdnMaxBitrateKbps, interruption, interruptionCause }) {
+  #handleStatus({ streams, cdnMaxBitrateKbps, interruption, interruptionCause, areServersUnreachable }) {
+    this.#areServersUnreachable = areServersUnreachable;
     this.#cdnMaxBitrateKbps = cdnMaxBitrateKbps;
     // Between two matches the module has no catalog.
     if (streams.length > 0 && JSON.stringify(streams) !== JSON.stringify(this.#streams)) {
@@ -255,6 +288,12 @@ export class FogrelayGateway extends EventTarget {
     }
     this.#updatePlayer();
     this.#session.postMessage({ type: "bufferLevel", seconds: getBufferSeconds(this.#adapter?.getMedia()) });
+    const counters = this.#counters;
+    this.#session.postMessage({ type: "traffic", ...counters, playedBytes: counters.fogBytes + counters.edgeBytes });
+    const { problem } = this.#manifestCheck;
+    this.#session.postMessage({ type: "setSuspended", isSuspended: problem !== "" });
+    this.#interruptionCause = problem ? "manifest" : interruptionCause;
+    if (problem) return this.#setState("interrupted", problem);
     const idleName = interruption || this.#counters.playedCount > 0 ? "interrupted" : "connecting";
     const isDelivering = this.#source.manifestPath !== "" && this.#source.trackId !== null;
     this.#setState(STATE_NAMES[interruptionCause] ?? (isDelivering ? "delivering" : idleName), interruption);
@@ -277,6 +316,7 @@ export class FogrelayGateway extends EventTarget {
   #leaveToCdn(name, detail) {
     this.#source = { ...this.#source, trackId: null };
     this.#cdnMaxBitrateKbps = 0;
+    this.#interruptionCause = "";
     this.#updatePlayer();
     const exchanges = [...this.#exchanges.values()];
     this.#exchanges.clear();

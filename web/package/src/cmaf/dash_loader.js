@@ -1,6 +1,7 @@
 // Connects dash.js, by extending its two loaders.
 import { describeError } from "../resource_loading.js";
 import { findChunksEnd, joinBytes } from "./byte_arrays.js";
+import * as version4 from "./dash_version4.js";
 import { ObjectDownload } from "./object_download.js";
 
 /** @import {FogrelayGateway} from "../../cmaf.js" */
@@ -13,12 +14,15 @@ import { ObjectDownload } from "./object_download.js";
  * @type {(gateway: Gateway, request: any, result: any, isProgressive: boolean) => Promise<void>}
  */
 async function loadObject(gateway, request, result, isProgressive) {
-  const { url, headers, credentials, customData: callbacks } = request;
+  const callbacks = request.customData;
   /** @type {Bytes[]} */
   let blocks = [];
   let size = 0;
   const download = new ObjectDownload(gateway, {
-    createRequest: (signal) => new Request(url, { headers, credentials, signal }),
+    createRequest: async (signal) => {
+      const { url, headers, credentials } = (await request.applyModifier?.()) ?? request;
+      return new Request(url, { headers, credentials, signal });
+    },
     timeoutMs: request.timeout,
     handleHead: ({ status, statusText, url }, headers) => Object.assign(result, { status, statusText, url, headers }),
     handleBytes: (bytes, response) => {
@@ -55,26 +59,45 @@ async function loadObject(gateway, request, result, isProgressive) {
 /**
  * @param {Gateway} gateway
  * @param {boolean} isProgressive
+ * @param {boolean} isVersion4
  */
-function createExtension(gateway, isProgressive) {
-  /** @this {any} */
-  return function () {
+function createExtension(gateway, isProgressive, isVersion4) {
+  /** @type {(this: any, config: any) => object} */
+  return function (config) {
     const { parent } = this;
     const { load, abort } = parent; // dash.js then replaces them with the result's.
-    /** @type {WeakSet<object>} */
-    const ownRequests = new WeakSet();
+    /** @type {WeakMap<object, {abort(): void}>} By the request of dash.js. */
+    const ownCallbacks = new WeakMap();
     return {
-      load: (/** @type {any} */ request, /** @type {any} */ result) => {
+      load: (/** @type {any} */ playerRequest, /** @type {any} */ playerResult) => {
+        const [request, result] = isVersion4
+          ? version4.convertRequest(playerRequest, config?.requestModifier)
+          : [playerRequest, playerResult];
         const isCovered = request.method === "GET" && request.responseType !== "json" && gateway.coversUrl(request.url);
-        if (!isCovered) return load.call(parent, request, result);
-        ownRequests.add(request);
+        if (!isCovered) return load.call(parent, playerRequest, playerResult);
+        if (isVersion4) playerRequest.response = result;
+        ownCallbacks.set(playerRequest, request.customData);
         loadObject(gateway, request, result, isProgressive);
         return true;
       },
       abort: (/** @type {any} */ request) =>
-        ownRequests.has(request) ? request.customData.abort() : abort.call(parent, request),
+        ownCallbacks.has(request) ? ownCallbacks.get(request)?.abort() : abort.call(parent, request),
     };
   };
+}
+
+/**
+ * @param {any} player
+ * @returns {version4.Representation[]}
+ */
+function listRepresentations(player) {
+  /** @type {{id: string}[]} */
+  const representations = player.getRepresentationsByType("video") ?? [];
+  return representations.map(({ id }) => ({
+    id,
+    isSelected: player.getCurrentRepresentationForType("video")?.id === id,
+    selectRepresentation: () => player.setRepresentationForTypeById("video", id, false),
+  }));
 }
 
 /**
@@ -83,22 +106,21 @@ function createExtension(gateway, isProgressive) {
  * @returns {PlayerAdapter}
  */
 export function connectDash(gateway, player) {
-  player.extend("FetchLoader", createExtension(gateway, true), true);
-  player.extend("XHRLoader", createExtension(gateway, false), true);
+  const isVersion4 = player.getVersion().startsWith("4.");
+  player.extend("FetchLoader", createExtension(gateway, true, isVersion4), true);
+  player.extend("XHRLoader", createExtension(gateway, false, isVersion4), true);
   const updateAbrSettings = (/** @type {object} */ abr) => player.updateSettings({ streaming: { abr } });
   const getAbrSettings = () => player.getSettings().streaming.abr;
   return {
     getMedia: () => (player.isReady() ? player.getVideoElement() : null),
     listVideos: () => {
       if (!player.isReady() || !player.getActiveStream()) return [];
-      /** @type {{id: string}[]} */
-      const representations = player.getRepresentationsByType("video") ?? [];
-      return representations.map(({ id }) => ({
+      const representations = isVersion4 ? version4.listRepresentations(player) : listRepresentations(player);
+      return representations.map(({ id, isSelected, selectRepresentation }) => ({
         names: [id],
         selectVideo: () => {
           if (getAbrSettings().autoSwitchBitrate.video) updateAbrSettings({ autoSwitchBitrate: { video: false } });
-          if (player.getCurrentRepresentationForType("video")?.id === id) return;
-          player.setRepresentationForTypeById("video", id, false);
+          if (!isSelected) selectRepresentation();
         },
       }));
     },

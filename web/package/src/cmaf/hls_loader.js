@@ -83,13 +83,16 @@ function createLoaderClass(gateway, OtherLoader) {
     /** @param {any} config */
     async #loadObject(config) {
       const { context, stats } = this;
-      const isProgressive = Number.isFinite(config.highWaterMark) && this.#callbacks.onProgress;
+      // Up to version 1.5, hls.js passes onProgress also when it reads only the result of onSuccess.
+      const isProgressive =
+        this.#hlsConfig.progressive && Number.isFinite(config.highWaterMark) && this.#callbacks.onProgress;
       /** @type {Bytes[]} */
       const blocks = [];
       stats.loading.start = performance.now();
       const download = (this.#download = new ObjectDownload(gateway, {
         createRequest: (signal) => this.#createRequest(signal),
-        timeoutMs: config.loadPolicy.maxLoadTimeMs,
+        timeoutMs: config.loadPolicy?.maxLoadTimeMs ?? config.timeout, // Version 1.4 has added loadPolicy.
+        headTimeoutMs: config.loadPolicy?.maxTimeToFirstByteMs,
         handleHead: (response) => {
           this.#response = response;
           stats.loading.first = performance.now();

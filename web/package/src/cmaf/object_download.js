@@ -7,6 +7,7 @@
  * @typedef {object} DownloadOptions
  * @property {(signal: AbortSignal) => Request | Promise<Request>} createRequest
  * @property {number} timeoutMs For the whole response. 0 means none.
+ * @property {number} [headTimeoutMs] Until the response's head.
  * @property {(response: Response, headers: Record<string, string>) => void} handleHead
  * @property {(bytes: Bytes, response: Response) => unknown} handleBytes The download waits for a promise.
  */
@@ -23,13 +24,7 @@ export class ObjectDownload {
    * @param {DownloadOptions} options
    */
   constructor(gateway, options) {
-    const handleTimeout = () => {
-      this.hasTimedOut = true;
-      this.#controller.abort();
-    };
-    const hasTimeout = options.timeoutMs > 0 && Number.isFinite(options.timeoutMs);
-    const timer = hasTimeout ? setTimeout(handleTimeout, options.timeoutMs) : undefined;
-    this.result = this.#readResponse(gateway, options).finally(() => clearTimeout(timer));
+    this.result = this.#limitDuration(this.#readResponse(gateway, options), options.timeoutMs);
   }
 
   abort() {
@@ -37,13 +32,24 @@ export class ObjectDownload {
     this.#controller.abort();
   }
 
+  /** @type {(operation: Promise<Response>, timeoutMs?: number) => Promise<Response>} */
+  #limitDuration(operation, timeoutMs = 0) {
+    if (!(timeoutMs > 0 && Number.isFinite(timeoutMs))) return operation;
+    const handleTimeout = () => {
+      this.hasTimedOut = true;
+      this.#controller.abort();
+    };
+    const timer = setTimeout(handleTimeout, timeoutMs);
+    return operation.finally(() => clearTimeout(timer));
+  }
+
   /**
    * @param {Pick<FogrelayGateway, "fetch">} gateway
    * @param {DownloadOptions} options
    */
-  async #readResponse(gateway, { createRequest, handleHead, handleBytes }) {
+  async #readResponse(gateway, { createRequest, headTimeoutMs, handleHead, handleBytes }) {
     const { signal } = this.#controller;
-    const response = await gateway.fetch(await createRequest(signal));
+    const response = await this.#limitDuration(gateway.fetch(await createRequest(signal)), headTimeoutMs);
     /** @type {Record<string, string>} */
     const headers = {};
     response.headers.forEach((value, name) => (headers[name] = value));

@@ -4,7 +4,7 @@ import { joinBytes } from "./byte_arrays.js";
 
 /** @import {Bytes, ResponseMessage} from "../messages.js" */
 /** @import {CdnHosts} from "./cdn_hosts.js" */
-/** @typedef {{storeBytes: number, cdnBytes: number, continuedCount: number, abortedCount: number}} Counters */
+/** @typedef {Record<"storeBytes" | "cdnBytes" | "announcedCdnBytes" | "continuedCount" | "abortedCount", number>} Counters */
 
 const IDLE_TIMEOUT_MS = 20000;
 const FAILOVER_TIMEOUT_MS = 4000; // A CDN may hold a request until its part exists.
@@ -105,6 +105,7 @@ export class ObjectExchange {
       if (this.#body ? head.status !== status || head.contentRange !== contentRange : head.status >= 500 && hasBackup) {
         throw new Error(`HTTP status ${response.status}`);
       }
+      this.#counters.announcedCdnBytes += Number(response.headers.get("Content-Length")) || 0;
       if (!this.#body) {
         this.#continuation = head;
         this.#sendHead(response, response.redirected ? response.url : url);

@@ -9,9 +9,13 @@ import { ObjectDownload } from "./object_download.js";
 /** @typedef {Pick<FogrelayGateway, "fetch" | "coversUrl">} Gateway */
 
 const PROGRESS_INTERVAL_MS = 100;
+const ACCEPTED_STATUS = 202; // The object does not exist yet, so Shaka Player repeats the request.
 
 /** @type {WeakMap<object, Gateway>} */
 const gatewaysByRequest = new WeakMap();
+
+/** @param {Response} response */
+const isSuccess = ({ ok, status }) => ok && status !== ACCEPTED_STATUS;
 
 /**
  * The parameters after `gateway` are those of shaka.extern.SchemePlugin.
@@ -43,13 +47,16 @@ function loadObject(shaka, gateway, uri, request, type, reportProgress, reportHe
       blocks.push(bytes);
       size += bytes.length;
       if (Date.now() - progress.time > PROGRESS_INTERVAL_MS) updateProgress(Number(headers["content-length"] ?? 0));
-      return response.ok && request.streamDataCallback?.(bytes);
+      return isSuccess(response) && request.streamDataCallback?.(bytes);
     },
   });
   const result = download.result.then(
-    ({ ok, status, url }) => {
+    (response) => {
+      const { status, url } = response;
       const data = joinBytes(blocks).buffer;
-      if (!ok) throw createError(Code.BAD_HTTP_STATUS, status, new TextDecoder().decode(data), headers, type, url);
+      if (!isSuccess(response)) {
+        throw createError(Code.BAD_HTTP_STATUS, status, new TextDecoder().decode(data), headers, type, url);
+      }
       updateProgress(size);
       return { uri: url, originalUri: uri, originalRequest: request, data, status, headers };
     },
@@ -88,6 +95,18 @@ function routeRequests(shaka, gateway, player) {
 }
 
 /**
+ * Returns the variants of a multivariant playlist, and none for any other manifest.
+ * @param {{uri: string, data: ArrayBuffer}} response
+ */
+function listHlsVariants({ uri, data }) {
+  const tags = new TextDecoder().decode(data).match(/^#EXT-X-STREAM-INF:.*\s+\S+/gm) ?? [];
+  return tags.map((tag) => ({
+    url: new URL(String(/\S+$/.exec(tag)), new URL(uri, location.href)).href,
+    bandwidths: (tag.match(/BANDWIDTH=\d+/g) ?? []).map((attribute) => Number(attribute.split("=")[1])),
+  }));
+}
+
+/**
  * @param {Gateway} gateway
  * @param {any} player
  * @param {any} shaka
@@ -95,10 +114,18 @@ function routeRequests(shaka, gateway, player) {
  */
 export function connectShaka(gateway, player, shaka) {
   routeRequests(shaka, gateway, player);
+  /** @type {ReturnType<typeof listHlsVariants>} */
+  let hlsVariants = [];
+  player.getNetworkingEngine().registerResponseFilter((/** @type {number} */ type, /** @type {any} */ response) => {
+    const variants = type === shaka.net.NetworkingEngine.RequestType.MANIFEST ? listHlsVariants(response) : [];
+    if (variants.length > 0) hlsVariants = variants;
+  });
   /** @type {(track: any) => string[]} A variant has the ids of all periods, and HLS URIs as written. */
-  const listNames = (track) => {
-    const names = String(track.originalVideoId).split(",");
-    return player.getManifestType() === "HLS" ? names.map((uri) => new URL(uri, getManifestUrl()).href) : names;
+  const listNames = ({ originalVideoId, bandwidth }) => {
+    // The early releases of version 4 give an HLS video no id.
+    if (!originalVideoId) return hlsVariants.flatMap(({ url, bandwidths }) => (bandwidths.includes(bandwidth) ? url : []));
+    const names = String(originalVideoId).split(",");
+    return player.getManifestType?.() === "HLS" ? names.map((uri) => new URL(uri, getManifestUrl()).href) : names;
   };
   const getManifestUrl = () => new URL(player.getAssetUri(), location.href);
   let isAdaptive = true;

@@ -50,7 +50,8 @@ export class VideoSelection {
       video: videos.find(({ names }) => names.some((name) => hasName(track, name))),
     }));
     const video = tracks.find(({ trackId }) => trackId === source.trackId)?.video;
-    this.#setLimit(video ? 0 : limitKbps);
+    // A limit for hls.js is an index of its videos.
+    this.#setLimit(video || videos.length === 0 ? 0 : limitKbps);
     if (video) video.selectVideo();
     else if (this.#hasSelected) this.#adapter.releaseVideo();
     this.#hasSelected = video !== undefined;
