@@ -1,22 +1,17 @@
-# A browser that loses 30% of its packets can wait more than 5 s for an answer to its join.
+# A browser that loses 30% of its packets waits more than 5 s for an answer to its join
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Ingest and players.
 
-**Found by** the simulator: `join_unanswered` in 4 of 500 severe schedules.
+**Found by** the simulator: `join_unanswered` in 43 of 6,000 severe schedules of 0.4.0 (K78). The denied players among them have [another
+cause](denied-player-leaves-requests-unanswered.md).
 
-**Cause.** In all four schedules that I traced, edges restart while the browser waits. It notices only at its next poll,
-and then repeats the WebRTC handshake, whose lost steps the browser retries with a doubling interval.
+**Cause.** An edge restarts while the browser waits. It cannot reset a WebRTC connection that it does not know, so the browser notices only
+by its silence. The replacement takes seven round trips up to an answer, and the browser repeats each lost step after twice the previous
+interval. WebSockets raced that handshake only at a player's first contact, and otherwise after 6 s.
 
-**Fix.** None. A WebSocket that races the handshake does not suffice. In the saved schedule that race already runs, to all
-eight edges, and the first answer comes 5.2 s after they return: a connection needs six round trips of 400 ms, and most
-round trips lose a packet.
+**Fix.** A waiting browser whose edges have all been silent for 0.5 s, or two round trips, opens WebSockets to them, and takes the first
+answer. It returns to WebRTC once its probes pass. On ten failing schedules with three seeds each, 8 joins in 3 runs stay unanswered,
+against 45 in 13. **Still open:** at an RTT of 400 to 500 ms and 30% loss, a WebSocket's five round trips can also take over 5 s. **Cost:**
+one TLS handshake for each waiting browser and silent edge.
 
-Schedule 9700537 began to fail with `6d572da3`, but is no regression: with the seeds 1 to 20, 28 joins are unanswered both before
-and after (in 15 and 16 runs). Its waits of 11 to 15 s include the edges' outages. In the longest, the edges are up for 5.3 s,
-down for 5 s and up for 5.1 s, and the browser must reconnect in both periods.
-
-**A second cause.** A player that one edge has denied waits for up to 8 s before it asks that edge again, but keeps asking the others.
-If those are down or drop its handshakes, its requests stay unanswered for over 5 s, although the viewer has the denial. A shorter
-backoff would only add handshakes of denied viewers, and asking no other edge would let one edge with a wrong clock deny a viewer.
-
-**Test.** `scenarios/known-bugs/random-9601637.toml` and `random-100062086.toml` are expected to fail.
+**Test.** `random-9601637` and `random-15005557`.

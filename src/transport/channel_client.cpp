@@ -79,7 +79,12 @@ std::optional<ByteView> ChannelClient::handle_datagram(TimePoint now, ByteView d
       has_received_probe_ |= identifier == nonce_;
       break;
     case PacketType::reset:
-      if (has_own_id) reset_state();
+      // The edge has accepted the queue lease for the channel, but the next match needs a token.
+      if (has_own_id && state_ == State::connecting && uses_queue_lease_) {
+        handle_denial(now, DenialCause::invalid_lease);
+      } else if (has_own_id) {
+        reset_state();
+      }
       break;
     case PacketType::denial:
       if (has_own_id && datagram.size() > prefix_size) {

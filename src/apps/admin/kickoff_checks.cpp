@@ -16,6 +16,7 @@ namespace {
 using enum CheckResult;
 
 constexpr double max_uplink_mbps = 100'000;
+constexpr int min_cut_stream_count = 8;  // See journal/bugs/cut-within-reserve-causes-skips.md.
 
 bool has_control(const std::vector<ServerReply>& replies, const auto& predicate) {
   return std::ranges::any_of(replies, [&](const ServerReply& reply) {
@@ -124,6 +125,37 @@ Supply describe_live_supply(const std::vector<ServerReply>& replies,
   return supply;
 }
 
+// One edge decides each admission, and replaces all stripes of a viewer that a power cut hits.
+void check_edge_sizes(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
+                      std::vector<KickoffCheck>& checks) {
+  if (summary.tracks.empty()) return;
+  const Supply supply = describe_live_supply(replies, summary);
+  const std::vector<double> rates_kbps = list_rendition_rates_kbps(supply);
+  std::vector<double> caps_mbps;
+  for (const ServerReply& reply : replies) {
+    if (reply.status && reply.status->name.role == Role::edge)
+      caps_mbps.push_back(reply.status->get_metric("edge_egress_cap_bytes_per_second") * 8e-6);
+  }
+  if (caps_mbps.empty() || rates_kbps.back() <= 0) return;
+  const auto get_stream_mbps = [&](double rate_kbps) {
+    return get_planned_cost(supply, rate_kbps).rate.bytes_per_second * data_stripe_count * 8e-6 /
+           (1 - supply.settings.edge_margin);
+  };
+  const auto [min_cap_mbps, max_cap_mbps] = std::ranges::minmax(caps_mbps);
+  const double admission_mbps = get_stream_mbps(rates_kbps.back());
+  const double cut_mbps = min_cut_stream_count * get_stream_mbps(rates_kbps.front());
+  if (max_cap_mbps < admission_mbps) {
+    checks.push_back({failed, fmt::format("The largest edge has {:.1f} Mbps, and admits nobody. An "
+                                          "edge needs {:.1f} Mbps for one stream.",
+                                          max_cap_mbps, admission_mbps)});
+  } else if (min_cap_mbps < cut_mbps && supply.fog_count > 0) {
+    checks.push_back({note, fmt::format("The smallest edge has {:.1f} Mbps. Below {:.1f} Mbps, or "
+                                        "{} streams, viewers can skip in a power cut that the "
+                                        "reserve covers, or after their own restart.",
+                                        min_cap_mbps, cut_mbps, min_cut_stream_count)});
+  }
+}
+
 KickoffCheck check_capacity(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
                             const ExpectedAudience& audience) {
   if (summary.tracks.empty() || summary.egress_cap.value_or(0) == 0 ||
@@ -174,6 +206,7 @@ std::vector<KickoffCheck> run_kickoff_checks(const std::vector<ServerReply>& rep
   check_origins(replies, summary, checks);
   check_controls(replies, summary, checks);
   checks.push_back(check_capacity(replies, summary, audience));
+  check_edge_sizes(replies, summary, checks);
   for (const Problem& problem : find_problems(replies, summary)) {
     // Any large fleet has some banned nodes, and any audience some refused or slow clients.
     const bool concerns_clients = problem.topic == "fog" || problem.topic == "access" ||

@@ -234,7 +234,7 @@ class SessionChecker {
       } else if (!is_due(session, chunk)) {
         continue;
       } else if (precedes_release || precedes_session_end(session, chunk)) {
-        count_skip(session, chunk);
+        if (!is_between_accounts(session, chunk, never)) count_skip(session, chunk);
         check_omitted_chunk(session, chunk, range - ranges.begin(), precedes_release);
       } else if (get_deadline(chunk) < session.end_time) {
         check_unreleased_chunk(session, chunk);

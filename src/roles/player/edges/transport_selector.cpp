@@ -15,6 +15,7 @@ constexpr Duration tcp_silence_timeout = 2500ms;  // The connection takes a roun
 // Until a browser tries a WebSocket too, which costs an edge a TLS handshake.
 constexpr Duration ice_silence_timeout = 280ms;
 constexpr Duration browser_setup_timeout = 2500ms;  // If an ICE check has passed.
+constexpr Duration rejoin_silence_timeout = 500ms;  // Or two round trips, after an earlier answer.
 
 constexpr Duration stream_silence_timeout = 400ms;
 // Each is longer than the interval between the player's requests.
@@ -81,6 +82,10 @@ bool TransportSelector::handle_answer(TimePoint now, Transport transport) {
   // On a long path a WebSocket overtakes WebRTC, and would cost the player its fog nodes.
   if (transport != transport_ && !has_reached_server_ && awaits_webrtc(now)) return false;
   const bool is_first = !std::exchange(has_reached_server_, true);
+  if (transport == Transport::tcp && needs_websockets(now)) {
+    switch_transport(now);
+    return true;
+  }
   if (transport == transport_ || !(transport == Transport::udp ? !fault_ : is_first)) return false;
   // A change would discard a request that has left. should_leave_tcp follows its answer.
   if (std::ranges::any_of(edges_, &EdgeConnection::has_keys)) return false;
@@ -96,9 +101,10 @@ void TransportSelector::restart_silence(TimePoint now) {
 bool TransportSelector::check_transport(TimePoint now, const LinkEstimator& link) {
   track_playback(now);
   if (network_.has_socket_per_peer() && !has_reached_server_) {
-    send_tcp_hellos(now);
+    if (!awaits_webrtc(now)) send_tcp_hellos(now);
     return false;
   }
+  if (needs_websockets(now)) send_tcp_hellos(now);
   if (has_first_contact_failed(now) || (transport_ == Transport::tcp && should_leave_tcp(now))) {
     switch_transport(now);
     return true;
@@ -169,9 +175,27 @@ bool TransportSelector::awaits_webrtc(TimePoint now) const {
          now - switch_time_ < (is_udp_usable ? browser_setup_timeout : ice_silence_timeout);
 }
 
+// An edge that has restarted cannot reset a WebRTC connection. Its replacement takes two round
+// trips more than a WebSocket, and repeats each lost step after twice the previous interval.
+bool TransportSelector::needs_websockets(TimePoint now) const {
+  if (!network_.has_socket_per_peer() || transport_ != Transport::udp || !has_reached_server_ ||
+      client_.get_lease().is_active()) {
+    return false;
+  }
+  bool is_overdue = false;
+  for (const EdgeConnection& edge : edges_) {
+    if (edge.is_backing_off(now)) return false;
+    if (!edge.is_home) continue;
+    if (!edge.is_awaiting_response()) return false;
+    is_overdue |= std::min(edge.get_silence(now), now - edge_answer_time_) >
+                  std::max(rejoin_silence_timeout, 2 * edge.get_rtt());
+  }
+  return is_overdue;
+}
+
 // The WebRTC handshakes continue, and handle_answer takes the transport that answers first.
 void TransportSelector::send_tcp_hellos(TimePoint now) {
-  if (now < next_tcp_hello_time_ || awaits_webrtc(now)) return;
+  if (now < next_tcp_hello_time_) return;
   next_tcp_hello_time_ = now + max_hello_interval;
   for (const EdgeConnection& edge : edges_) {
     const Address& address = edge.get_server_address();

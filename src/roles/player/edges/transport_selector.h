@@ -46,6 +46,8 @@ class TransportSelector {
   void track_playback(TimePoint now);
   [[nodiscard]] bool has_first_contact_failed(TimePoint now) const;
   [[nodiscard]] bool awaits_webrtc(TimePoint now) const;
+  // True if a browser waits for admission, and the edges that it had reached no longer answer.
+  [[nodiscard]] bool needs_websockets(TimePoint now) const;
   void send_tcp_hellos(TimePoint now);
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_join_unanswered(TimePoint now) const;

@@ -255,6 +255,9 @@ std::vector<FogSource*> FogSources::update_secondary_stripes(TimePoint now) {
 bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete) {
   const Duration chunk_interval = stream_->get_chunk_interval();
   source.substitutes.remove_expired(now - playout_deadline_);
+  // The node has ended the subscription during the player's pause. After a change of track, it
+  // could not authenticate the ticket either, and would seem silent.
+  if (source.grant.is_revocable && now - source.update_time > subscription_timeout) return true;
   if (source.state == SourceState::live) {
     const std::uint64_t missed_count = checked_due_count_ - source.due_count;
     const TimePoint first_miss_time = source.first_miss_time.value_or(now);

@@ -352,6 +352,22 @@ class KickoffTest : public ClusterProblemsTest {
   }
 };
 
+TEST_F(KickoffTest, NamesTheSizeOfEdgesThatAreTooSmall) {
+  const auto has_note = [&] {
+    return std::ranges::any_of(run_kickoff_checks(replies, {1}), [](const KickoffCheck& check) {
+      return check.result == CheckResult::note && check.text.starts_with("The smallest edge has");
+    });
+  };
+  EXPECT_FALSE(has_note());
+  set_metric(Role::edge, 3, "edge_egress_cap_bytes_per_second", 2.5e6);
+  EXPECT_TRUE(has_note());
+  EXPECT_THAT(list_failures(1), IsEmpty());
+  set_edge_metrics("edge_egress_cap_bytes_per_second", 5e5);
+  EXPECT_THAT(
+      list_failures(1),
+      testing::Contains(testing::StartsWith("The largest edge has 4.0 Mbps, and admits nobody")));
+}
+
 TEST_F(KickoffTest, PassesAFaultlessCluster) { EXPECT_THAT(list_failures(), IsEmpty()); }
 
 TEST_F(KickoffTest, FailsWithoutCurrentLoginKeys) {

@@ -258,8 +258,7 @@ TEST(ThrottledUdpTest, DistantViewerStaysOnTcpAfterItsFirstSkips) {
   }
 }
 
-// journal/bugs/viewers-skip-on-sufficient-lines.md
-TEST_F(TransportTest, OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp) {
+TEST_F(TransportTest, OneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp) {
   TokenBucket policer{Bitrate::from_mbps(2).get_bytes_per_second(), 16'000};
   int reply_count = 0;
   player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
@@ -269,7 +268,7 @@ TEST_F(TransportTest, OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledU
     return !has_packet_type(datagram, PacketType::path_probe_reply) || ++reply_count != 10;
   };
   cluster.run_for(25s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.skipped_count, 0), "skipped_count");
+  EXPECT_EQ(player.skipped_count, 0);
 }
 
 TEST(ThrottledUdpTest, LimitAboveHalfTheStreamRateCausesNoSkip) {

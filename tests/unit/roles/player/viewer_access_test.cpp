@@ -6,6 +6,7 @@
 #include "transport/connection.h"
 #include "unit/roles/player/small_cluster.h"
 #include "wire/jwt_encoding.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -310,6 +311,28 @@ TEST(ViewerAccessTest, NewTokenThatListsTheStreamAppliesAtOnce) {
   set_token(player, "viewer:main");
   cluster.run_for(200ms);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::admitted));
+}
+
+TEST(ViewerAccessTest, DeniedPlayerAsksADeadEdgeOnlyTogetherWithALiveOne) {
+  SmallCluster cluster{{}, 40, 0, 2};
+  cluster.run_for(4s);
+  revoke_accounts(cluster, {"viewer"});
+  cluster.get_edges().back()->is_frozen = true;
+  TestNode& player = cluster.add_viewer("", "viewer");
+  std::optional<TimePoint> request_time;  // Of the first one since the last denial.
+  Duration max_wait{};
+  player.observe_message = [&](const ControlMessage& message) {
+    if (std::holds_alternative<PlayerUpdate>(message) && !request_time)
+      request_time = cluster.get_time();
+  };
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (request_time && cluster.is_edge(source) && has_packet_type(datagram, PacketType::denial))
+      max_wait = std::max(max_wait, cluster.get_time() - *std::exchange(request_time, {}));
+    return true;
+  };
+  cluster.run_for(40s);
+  ASSERT_GT(max_wait, 0s);
+  EXPECT_LT(max_wait, 2s);
 }
 
 TEST(ViewerAccessTest, WaitIsReportedAgainAfterADenial) {

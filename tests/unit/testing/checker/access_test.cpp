@@ -471,6 +471,13 @@ TEST_F(AccessTest, ChunksBetweenTwoAccountsNeedNoRequest) {
   EXPECT_EQ(json["excused"]["skips_between_accounts"], 5);
 }
 
+TEST_F(AccessTest, ChunksBetweenTwoAccountsAreNotDueIfThePlayerExitsBeforeItLogsThem) {
+  change_account_at_5_s();
+  play_chunks(player, 50, 70);
+  EXPECT_THAT(finish_at(7200ms), IsEmpty());
+  EXPECT_EQ(json["chunks"]["skipped"], 0);
+}
+
 TEST_F(AccessTest, ChunksBetweenTwoAccountsMustNotBeSkippedEarly) {
   change_account_at_5_s();
   skip_chunks(5200ms, 45, 50);
