@@ -180,6 +180,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
     bool has_adoption_failed = false;
     has_restored_files_ = false;
     previous_document_ = {};
+    if (previous_id) adoption_times_.erase(*previous_id);
     previous_snapshot_.is_restored = false;
     do {
       lock.unlock();
@@ -306,7 +307,13 @@ void DeliveryCopier::adopt_files(std::optional<std::uint32_t> previous_id) {
       if (file && store_.adopt_file(name, std::move(*file), site_id))
         spdlog::info("adopted the delivery file {} of site {}", name, site_id);
     }
-    if (!is_previous) copies_.remove_site(site_id);
+    if (is_previous) continue;
+    const Clock::time_point now = Clock::now();
+    if (now - adoption_times_.try_emplace(site_id, now).first->second <
+        config_.adopted_copy_retention)
+      continue;
+    copies_.remove_site(site_id);
+    adoption_times_.erase(site_id);
   }
 }
 

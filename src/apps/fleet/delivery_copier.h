@@ -38,6 +38,8 @@ struct CopierConfig {
   // site, or the next site has made it up.
   std::function<void(const nlohmann::json& state, bool is_trusted)> restore_state =
       [](const nlohmann::json&, bool) {};
+  // How long an adopted copy stays, so that a site that returns with an empty disk gets its state.
+  Duration adopted_copy_retention{};
 };
 
 // Both directions pull. Thread-safe.
@@ -112,7 +114,8 @@ class DeliveryCopier {
   DirectorySnapshot previous_snapshot_;
   std::uint64_t copied_hash_ = 0;
   std::map<std::pair<std::uint32_t, std::string>, FileVersion>
-      refused_versions_;  // By owner and name.
+      refused_versions_;                                       // By owner and name.
+  std::map<std::uint32_t, Clock::time_point> adoption_times_;  // Of the copies that remain.
 
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable_any condition_;

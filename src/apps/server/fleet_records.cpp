@@ -200,6 +200,9 @@ void FleetRecords::start_copier(Role role, fleet::CopierConfig config, const Set
                                 posix::EventLoop& loop) {
   config.copy_interval = std::min(max_copy_interval, settings.report_interval);
   config.restore_interval = receipt_periods_per_restore * get_receipt_period(settings);
+  // Fog nodes repeat a receipt for this long.
+  if (role == Role::scheduler)
+    config.adopted_copy_retention = get_receipt_period(settings) + max_receipt_age;
   const auto update_neighbors = [this, list_site_ids, site_id = config.site_id] {
     const std::optional<fleet::SiteNeighbors> neighbors = find_neighbors(list_site_ids(), site_id);
     has_neighbors_ = neighbors.has_value();

@@ -60,7 +60,8 @@ class DeliveryCopierTest : public testing::Test {
     sites.at(id) = std::make_unique<Site>(
         root / std::to_string(id),
         CopierConfig{id, 20ms, 100ms, 50ms,
-                     std::bind_front(&DeliveryCopierTest::send_message, this), restore_state});
+                     std::bind_front(&DeliveryCopierTest::send_message, this), restore_state,
+                     adopted_copy_retention});
   }
   void start_sites() {
     for (std::uint32_t id = 0; id < site_count; ++id) start_site(id);
@@ -137,6 +138,7 @@ class DeliveryCopierTest : public testing::Test {
   const fs::path root = testing::TempDir() + "delivery-copies-" + std::to_string(getpid());
   const fs::path own_path = fs::path{"0"} / file_name;
   const fs::path copy_path = fs::path{"1/copies/0"} / file_name;
+  Duration adopted_copy_retention{};
   std::mutex mutex;
   std::array<std::unique_ptr<Site>, site_count> sites;
   std::atomic<std::uint64_t> copied_count = 0;
@@ -277,6 +279,25 @@ TEST_F(DeliveryCopierTest, ExportNamesASiteThatHasDiedDuringDeliveries) {
   remove_first_site();
   EXPECT_EQ(export_bytes(), 7);
   EXPECT_THAT(gaps, testing::ElementsAre(testing::HasSubstr("site 0 has stopped")));
+}
+
+// journal/bugs/reused-site-id-doubles-credit.md
+TEST_F(DeliveryCopierTest, RemovedSiteThatReturnsWithAnEmptyDiskGetsItsState) {
+  adopted_copy_retention = 1h;
+  start_sites();
+  add_copied_credit(0, 7);
+  stop_site(0);
+  fs::remove_all(root / "0");
+  sites[1]->copier.set_neighbors(SiteNeighbors{2, 2});
+  sites[2]->copier.set_neighbors(SiteNeighbors{1, 1});
+  ASSERT_TRUE(wait_until([&] { return !list_day_files(root / "2/copies/1").empty(); }));
+  EXPECT_EQ(export_bytes(), 7);
+  sites[1]->copier.set_neighbors(SiteNeighbors{0, 2});
+  sites[2]->copier.set_neighbors(SiteNeighbors{1, 0});
+  start_site(0);
+  ASSERT_TRUE(
+      wait_until([&] { return restored_count == 7 && !list_day_files(root / "0").empty(); }));
+  EXPECT_EQ(export_bytes(), 7);
 }
 
 // Fog nodes repeat the receipts of the 2 bytes without a copy at the site's new machine.
