@@ -109,13 +109,16 @@ void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
 }
 
 void Leadership::handle_stall(TimePoint now) {
-  if (leader_link_index_) leader_contact_time_ = now;
+  // If the timers restarted, stalls that recur within leader_timeout would prevent any campaign.
+  const Duration duration = now - std::exchange(update_time_, now);
+  if (leader_link_index_) leader_contact_time_ = std::min(now, leader_contact_time_ + duration);
+  if (campaign_cause_time_) *campaign_cause_time_ += duration;
   stall_end_time_ = now;
-  campaign_cause_time_.reset();
 }
 
 void Leadership::update_role(TimePoint now, const LocalHealth& health) {
   health_ = health;
+  update_time_ = now;
   if (const auto result = proposal_ ? election_.poll_campaign_result(now) : std::nullopt) {
     handle_campaign_result(now, std::exchange(proposal_, std::nullopt).value(), *result);
   }

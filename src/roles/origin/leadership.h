@@ -39,7 +39,7 @@ class Leadership {
   // A newer epoch fences this origin's own.
   void observe_epoch(TimePoint now, std::uint32_t epoch);
   void handle_peer_status(TimePoint now, std::size_t link_index, const OriginStatus& status);
-  // The origin did not run for a while, so the leader's silence proves nothing.
+  // The origin did not run for a while, which counts towards no timeout.
   void handle_stall(TimePoint now);
   void update_role(TimePoint now, const LocalHealth& health);
   // Candidate to leader.
@@ -123,6 +123,7 @@ class Leadership {
   std::optional<std::size_t> leader_link_index_;
   TimePoint leader_contact_time_ = infinite_past;
   TimePoint candidacy_time_ = infinite_past;
+  TimePoint update_time_ = start_time_;  // Of the latest update_role or handle_stall.
   TimePoint stall_end_time_ = infinite_past;
   TimePoint failure_time_ = infinite_past;
   std::optional<TimePoint> campaign_cause_time_;  // Since when get_campaign_delay has had a value.

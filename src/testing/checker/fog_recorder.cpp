@@ -166,6 +166,7 @@ class FogRecorder final : public GrantRecorder {
     }
     if (update.ticket) grant->stripe_index = update.ticket->stripe_index;
     grant->is_needed = !update.is_revocable;
+    grant->secondary_count = update.secondary_count;
     grant->renewal_time = now;
   }
 
@@ -174,6 +175,7 @@ class FogRecorder final : public GrantRecorder {
     const auto grant = find_grant(grants, player, status.session_id);
     if (grant == grants.end() || status.state == SubscriptionState::challenged) return;
     if (status.state == SubscriptionState::accepted) {
+      grant->secondary_limit = status.secondary_limit;
       if (!std::exchange(grant->is_accepted, true) && grant->is_needed && has_shed_) {
         shard_.record.acceptances.push_back({node_, now, player.node});
       }

@@ -110,7 +110,8 @@ std::string GrantRecorder::find_capacity_violation(Period period, double other_r
   TrackMap<double> stripe_counts;
   for (const auto& [player, grants] : grants_) {
     for (const Grant& grant : grants) {
-      if (grant.is_needed && grant.is_accepted && !grant.notice) ++stripe_counts[grant.track];
+      if (grant.is_needed && grant.is_accepted && !grant.notice)
+        stripe_counts[grant.track] += 1 + std::min(grant.secondary_count, grant.secondary_limit);
     }
   }
   double load = other_rate;

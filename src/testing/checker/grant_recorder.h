@@ -29,7 +29,10 @@ class GrantRecorder : public SenderRecorder {
     std::uint32_t serial = 0;  // Of a subscription's ticket.
     SequenceNumber sent_sequence;  // The newest chunk that was sent, or that preceded the grant.
     RunTime time{};
-    RunTime renewal_time{};              // When the player last asked for it.
+    RunTime renewal_time{};  // When the player last asked for it.
+    // A subscription also has the lesser of these numbers of secondary stripes.
+    std::uint8_t secondary_count = 0;
+    std::uint8_t secondary_limit = 0;
     std::unique_ptr<Withdrawal> notice;  // Its announced end, which counts once the sending stops.
   };
   using Grants = boost::container::small_vector<Grant, 1>;

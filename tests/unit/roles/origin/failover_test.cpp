@@ -108,6 +108,17 @@ TEST_F(FailoverTest, FencesPausedLeader) {
   expect_intact_stream(800ms);
 }
 
+TEST_F(FailoverTest, StandbysThatStallTwiceASecondReplaceAKilledLeader) {
+  cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  const std::size_t published_count = cluster_.get_published_chunks().size();
+  for (int step = 0; step < 20; ++step) {
+    for (const std::size_t index : {standby_, other_standby_})
+      cluster_.set_paused(index, step % 2 == 0);
+    cluster_.run_for(step % 2 == 0 ? 200ms : 300ms);
+  }
+  EXPECT_GT(cluster_.get_published_chunks().size(), published_count + 10);
+}
+
 TEST_F(FailoverTest, HandsOverAtOnceOnShutdown) {
   TestHost& host = cluster_.get_host(leader_);
   host.origin->shut_down(host.get_local_time());

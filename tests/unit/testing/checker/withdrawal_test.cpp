@@ -66,7 +66,8 @@ class WithdrawalTest : public ScriptedRun {
     send_subscription_status(0s, player, SubscriptionState::accepted);
     for (std::uint32_t index = 0; index < 150; ++index) {
       const RunTime now = get_t0(index);
-      trace_message(fog, now, Direction::received, player, SubscriptionUpdate{.session_id = 1});
+      trace_message(fog, now, Direction::received, player,
+                    SubscriptionUpdate{.session_id = 1, .secondary_count = 3});
       if (index == 90 && notice) {
         send_subscription_status(now, player, *notice);
         if (!is_notice_lost) {
@@ -80,8 +81,9 @@ class WithdrawalTest : public ScriptedRun {
     }
   }
   void send_subscription_status(RunTime now, NodeIndex peer, SubscriptionState state) {
-    trace_message(fog, now, Direction::sent, peer,
-                  SubscriptionStatus{.state = state, .session_id = 1});
+    trace_message(
+        fog, now, Direction::sent, peer,
+        SubscriptionStatus{.state = state, .session_id = 1, .secondary_limit = secondary_limit});
   }
   std::string get_first_detail() {
     for (const auto& rule : json["violation_details"]) {
@@ -89,6 +91,8 @@ class WithdrawalTest : public ScriptedRun {
     }
     return {};
   }
+
+  std::uint8_t secondary_limit = 0;
 };
 
 TEST_F(WithdrawalTest, ARefusalDoesNotExcuseARevocation) {
@@ -259,6 +263,17 @@ TEST_F(WithdrawalTest, DetectsTheRevocationOfANeededFogStripeOnly) {
                   SubscriptionStatus{.state = SubscriptionState::revoked});
   }
   EXPECT_EQ(find_violations(), (RuleCounts{{"fog_stripe_revoked", 1}}));
+}
+
+TEST_F(WithdrawalTest, TheLoadOfAFogNodeIncludesTheSecondaryStripesThatItHasGranted) {
+  description.nodes[fog].slowdowns = {{8s, never, 0.0002}};
+  do {
+    description.nodes[fog].slowdowns = {{8s, never, description.nodes[fog].slowdowns[0].ratio * 2}};
+    stop_subscription(SubscriptionState::ending);
+  } while (find_violations("admission").empty());
+  secondary_limit = 3;
+  stop_subscription(SubscriptionState::ending);
+  EXPECT_THAT(find_violations("admission"), IsEmpty());
 }
 
 TEST_F(WithdrawalTest, AFogNodeMayEndASubscriptionOnlyIfItsUplinkNoLongerCarriesIt) {
