@@ -30,8 +30,8 @@ Eighteen changes in Chromium on a busy machine took 72 to 1,035 ms to the first 
 
 ## What still grows
 
-Each edge polls each origin for each track ten times a second, and receives every track. With 300 edges and 40 tracks of 2 Mbps, an origin gets 120,000 polls a second and the leader sends
-24 Gbps. That was not run. One poll for all tracks, and edges that take only watched tracks, would remove it.
+Each edge receives every track. With 300 edges and 40 tracks of 2 Mbps, the leader sends 24 Gbps. That was not run. The polls for each track
+are [now fewer](polls-with-many-tracks.md).
 
 ## Three origins
 

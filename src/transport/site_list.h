@@ -8,7 +8,7 @@
 
 namespace fogrelay::inline transport {
 
-inline constexpr std::size_t max_site_list_size = 1 << 16;  // About 1,400 sites with IPv6.
+inline constexpr std::size_t max_site_list_size = 1 << 18;  // 1,400 sites with long host names.
 
 // Signs cluster.sites and cluster.site_list_version with the origin's Ed25519 secret key. Throws
 // std::invalid_argument if the version is 0 or the result exceeds max_site_list_size.

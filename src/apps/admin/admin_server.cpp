@@ -27,7 +27,7 @@ constexpr Duration status_lifetime = 100ms;
 // Refused requests must not push the others out of the audit log.
 constexpr Duration refusal_audit_interval = 10s;
 constexpr Duration catch_up_timeout = 2500ms;      // Below the timeout of the commands.
-constexpr std::size_t max_control_size = 1 << 18;  // Holds max_control_id_count ids or a site list.
+constexpr std::size_t max_control_size = 1 << 20;  // Holds max_control_id_count ids or a site list.
 
 http::HttpResponse make_text_response(unsigned status_code, std::string_view text) {
   return {.status = status_code, .body = fmt::format("{}\n", text)};

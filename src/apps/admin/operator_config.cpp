@@ -9,6 +9,7 @@
 
 #include "apps/config/server_addresses.h"
 #include "base/key_text.h"
+#include "drivers/posix/descriptor_limit.h"
 
 namespace fogrelay::admin {
 
@@ -38,6 +39,7 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
       !config.video_url.starts_with("https://")) {
     table.reject_value("video_url", "expected an http:// or https:// URL");
   }
+  posix::raise_descriptor_limit();  // Each concurrent lookup has a socket.
   std::vector<std::future<std::optional<Address>>> lookups;
   const auto add_endpoint = [&](ServerName name, const config_file::ConfigTable& parent,
                                 std::string_view key, const std::string& text) {

@@ -65,6 +65,19 @@ TEST_F(SiteListTest, TransfersThreeHundredSitesInSixPages) {
   EXPECT_FALSE(client.take_update());
 }
 
+TEST_F(SiteListTest, TransfersTheDocumentedNumberOfSitesWithLongHostNames) {
+  ClusterInfo cluster = make_cluster(1400, 1);
+  for (Site& site : cluster.sites) {
+    const std::string host = std::string(55, 'a') + std::to_string(site.id);
+    site = {.id = site.id, .edge_hosts = {host + ":7001"}, .scheduler_hosts = {host + ":7002"}};
+  }
+  server.set_signed_list(sign_site_list(cluster, derive_signing_key(expand_test_seed(1))));
+  while (transfer_list(server) > 0) continue;
+  const auto update = client.take_update();
+  ASSERT_TRUE(update);
+  EXPECT_EQ(update->sites, cluster.sites);
+}
+
 TEST_F(SiteListTest, ToleratesLostAndRepeatedPagesFromEdgesWithDifferentVersions) {
   SiteListServer outdated_server{configured, Bitrate::from_mbps(100)};
   outdated_server.set_signed_list(make_signed_list(200, 1));
@@ -115,7 +128,7 @@ TEST_F(SiteListTest, ServerRejectsForeignOlderAndConflictingLists) {
   expect_error(make_signed_list(4, 1), "above 2");
   expect_error(make_signed_list(4, 2), "above 2");
   EXPECT_EQ(server.get_cluster().sites.size(), 3);
-  EXPECT_THROW(make_signed_list(4000, 3), std::invalid_argument);
+  EXPECT_THROW(make_signed_list(16'000, 3), std::invalid_argument);
 }
 
 TEST_F(SiteListTest, PagesTakeHalfAPercentOfTheEgressHoweverManyHomesAsk) {
