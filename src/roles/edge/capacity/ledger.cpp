@@ -157,8 +157,12 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
 // While many players switch, as when a rendition stops and returns, the rates do not show what
 // their entitlements leave free. Joins therefore keep to the room that there was before.
 void Ledger::update_entitlement_limit() {
-  const bool is_lowered = rates_.playing < rates_.entitled * min_playing_share;
-  if (is_lowered && has_been_warm_ &&
+  const ByteRate min_playing_rate = rates_.entitled * min_playing_share;
+  const bool is_lowered = rates_.playing < min_playing_rate;
+  // Players that stay lower because of their own limits leave the rates steady.
+  const bool is_switching =
+      rates_.playing - rates_.limited_playing + rates_.limited_entitled < min_playing_rate;
+  if (is_switching && has_been_warm_ &&
       now_ - std::max(limit_time_, ladder_change_time_) <= max_cut_duration)
     return;
   const ByteRate headroom = clamp_to_positive(
@@ -167,7 +171,7 @@ void Ledger::update_entitlement_limit() {
   const ByteRate idle_fog_rate = clamp_to_positive(
       get_idle_fog_rate() - (is_lowered ? rates_.entitled - rates_.playing : ByteRate{}));
   entitlement_limit_ = rates_.entitled + headroom + (is_full ? ByteRate{} : idle_fog_rate);
-  if (!is_lowered) limit_time_ = now_;
+  if (!is_switching) limit_time_ = now_;
 }
 
 void Ledger::set_stripe_rate(TrackId track_id, ByteRate stripe_rate) {

@@ -31,6 +31,9 @@ struct StripeUsage {
   Amount redundant{};  // The part of `playing` whose player has revocable stripes.
   Amount paused{};     // The part of `playing` whose player's line carries no rendition.
   Amount entitled{};   // The same as `playing`, in the rendition that the player may claim.
+  // The parts of `playing` and `entitled` whose player's ceiling or line excludes that rendition.
+  Amount limited_playing{};
+  Amount limited_entitled{};
   // What a player that has left had from fog nodes and from edges. It is kept for its restart.
   Amount held_fog{};
   Amount held_direct{};
@@ -48,6 +51,8 @@ struct StripeUsage {
     redundant += stripe_cost * stripe_counts.redundant;
     paused += stripe_cost * stripe_counts.paused;
     entitled += stripe_cost * stripe_counts.entitled;
+    limited_playing += stripe_cost * stripe_counts.limited_playing;
+    limited_entitled += stripe_cost * stripe_counts.limited_entitled;
     held_fog += stripe_cost * stripe_counts.held_fog;
     held_direct += stripe_cost * stripe_counts.held_direct;
   }
@@ -266,7 +271,7 @@ class Ledger {
   bool has_been_warm_ = false;
   bool are_fog_stripes_verified_ = true;
   ByteRate entitlement_limit_;
-  TimePoint limit_time_;  // When nearly all players last had their entitlements.
+  TimePoint limit_time_;  // When nearly all players last had what their own limits allow.
   TimePoint ladder_change_time_ = infinite_past;  // A track with entitlements stopped or returned.
   TimePoint reserve_complete_time_;               // When the headroom was last not negative.
 

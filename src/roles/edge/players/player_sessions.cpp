@@ -36,6 +36,14 @@ std::uint8_t count_burst_stripes(const EdgeSession& session) {
   return static_cast<std::uint8_t>(std::ceil(data_stripe_count * std::min(1.0, chunk_share)));
 }
 
+// True if the player's ceiling or line keeps it below `admitted_track`, and its switch is complete.
+bool is_self_limited(const EdgeSession& session, const EdgeTrack& admitted_track) {
+  if (session.track == &admitted_track || session.is_switching(session.renewal_time)) return false;
+  // A limit of lowest_rate reports a shortage.
+  return (session.max_rate > lowest_rate && session.max_rate < admitted_track.mean_rate) ||
+         std::ranges::count(session.excluded_track_ids, admitted_track.id) > 0;
+}
+
 std::string get_overflow_url(const EdgeContext& context, TimePoint now, PeerIndex peer,
                              const EdgeStream* stream) {
   return create_overflow_url(
@@ -276,6 +284,8 @@ Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) co
   if (!session.has_lease() || !session.is_home) return usage;
   StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
   counts.playing = data_stripe_count;
+  if (is_self_limited(session, get_admitted_track(session)))
+    counts.limited_playing = data_stripe_count;
   if (session.is_downlink_slow && session.fog_stripe_count >= data_stripe_count) {
     counts.paused = data_stripe_count;
     return usage;
@@ -310,7 +320,8 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
       {get_admitted_track(session).id,
        usage.weight,
        {.edge_only = session.join_class == JoinClass::edge_only ? entitled_count : 0,
-        .entitled = entitled_count}});
+        .entitled = entitled_count,
+        .limited_entitled = usage.stripe_counts.limited_playing}});
 
   // The limit is that of the highest rendition, since a switch fetches parts of two.
   const EdgeTrack& top_track = session.track->has_live_stream()

@@ -58,6 +58,25 @@ TEST_P(StoppedRenditionTest, KeepsItsViewersCapacityForAnyDuration) {
 }
 INSTANTIATE_TEST_SUITE_P(RestartsServers, StoppedRenditionTest, testing::Bool());
 
+// journal/bugs/bitrate-ceiling-freezes-admission.md
+TEST(EntitlementTest, ViewersBelowTheirEntitlementsDoNotKeepJoinsFromNewFogNodes) {
+  for (const bool has_ceiling : {true, false}) {
+    SCOPED_TRACE(has_ceiling);
+    SmallCluster cluster{{}, 30, 0, 1, true, {make_track(7, 4000), make_track(8, 1000)}};
+    for (int index = 0; index < 3; ++index) {
+      TestNode& viewer = cluster.add_viewer("main", "viewer-" + std::to_string(index),
+                                            Bitrate::from_mbps(has_ceiling ? 1 : 0));
+      if (!has_ceiling) set_downlink(viewer, 2);
+    }
+    cluster.run_for(3s);
+    for (int index = 0; index < 24; ++index) cluster.add_fog_node();
+    cluster.run_for(3s);
+    const std::vector<TestNode*> players = add_players(cluster, 12);
+    cluster.run_for(4s);
+    for (const TestNode* player : players) expect_continuous_playback(*player);
+  }
+}
+
 TEST(EntitlementTest, StopAndReturnOfTheHighestRenditionLeaveTheFogSupplyUnchanged) {
   SmallCluster cluster{{}, 16, 24, 2, true, {make_track(7, 4000), make_track(8, 1000)}};
   add_players(cluster, 4);
