@@ -1,6 +1,6 @@
 # A period that an MPD announces early displaces live segments.
 
-Status: open. Area: CMAF.
+Status: fixed. Area: CMAF.
 
 **Found by** a tester. An MPD with a `SegmentTimeline` adds an advertisement's period 30 s before its start, with all 15 segments of 2 s, which the
 server already has. With 464 kbit/s of media and `--mean-rate-kbps 700`, the origin downloads all of them at once, and discards live segments as a
@@ -9,6 +9,9 @@ evidence](../cmaf-source-evidence.md).
 
 **Cause.** `is_request_due` in `representation_follower.cpp` takes a listed segment for due, whatever its time.
 
-**Suggested fix,** not attempted. Request a listed segment of a future period only shortly before its time.
+**Fix.** The segments of a [prepared period](../dash-periods.md#prepared-periods) are due at their availability time. The source's description names the
+renditions of the period in progress, where it used to name those of the last one.
 
-**Test.** None.
+**What remains.** Uploads are passed on at once, because they expire after 60 s.
+
+**Tests.** `PreparedPeriodTest`.

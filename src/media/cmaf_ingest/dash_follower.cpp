@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration skipped_segment_duration = 2s;
 constexpr Duration max_clock_step = 10ms;  // For each MPD, because a cache may have held it.
+constexpr Duration max_cache_lag = 10s;
+constexpr Duration description_lead = 2s;  // A player requests a segment ahead of its time.
 
 // Where the timeline of the highest video ends, since availabilityStartTime.
 struct TimelineEnd {
@@ -39,6 +41,7 @@ cmaf::DocumentVersion get_position(const Mpd& mpd, Duration start_time) {
 void DashFollower::handle_manifest(const std::string& text) {
   Mpd mpd = parse_mpd(text);
   remove_external_media(context_, mpd);
+  restore_period_starts(periods_, mpd.periods);
   const std::optional<HttpUrl> location = resolve_http_url(context_.manifest_url, mpd.location);
   context_.has_absolute_urls |=
       mpd.location.find("//") != std::string::npos && location && !context_.is_external(*location);
@@ -59,8 +62,9 @@ void DashFollower::handle_manifest(const std::string& text) {
         position.sequence == previous_position.sequence && position >= previous_position);
     if (start_position_ == StartPosition::next_segment) withheld_text_ = text;
   }
+  prepared_periods_.add_periods(mpd.periods, context_.wall_time - start_time);
   // The description precedes all objects, because its run_id makes viewers discard earlier ones.
-  if (const Period* period = mpd.find_last_video_period()) {
+  if (const Period* period = find_described_period(mpd)) {
     std::vector<cmaf::RenditionPattern> patterns;
     for (const Representation& video : period->videos) {
       has_timeline_ = video.has_timeline();
@@ -79,11 +83,13 @@ void DashFollower::handle_manifest(const std::string& text) {
   }
   std::erase_if(followers_, [&](const auto& entry) { return !keys.contains(entry.first); });
   periods_ = std::move(mpd.periods);
-  publish_time_ = std::max(publish_time_, mpd.publish_time);
+  if (mpd.is_dynamic) publish_time_ = mpd.publish_time;
+  max_publish_time_ = std::max(max_publish_time_, mpd.publish_time);
+  earlier_publish_time_start_.reset();
   if (text == withheld_text_ && !context_.multiplexer.has_run_content()) return;
   // A static MPD may lack publishTime.
   const cmaf::DocumentVersion version{
-      mpd.is_dynamic ? static_cast<std::uint64_t>(mpd.publish_time / 1ms) : UINT64_MAX};
+      mpd.is_dynamic ? static_cast<std::uint64_t>(max_publish_time_ / 1ms) : UINT64_MAX};
   context_.multiplexer.publish_document({context_.manifest_url.get_path(), text, version}, {},
                                         context_.get_expiry_time(get_reload_interval()));
 }
@@ -100,9 +106,10 @@ bool DashFollower::check_version(const Mpd& mpd) {
   const std::optional<TimelineEnd> newest_end = find_timeline_end(periods_);
   const bool ends_earlier =
       end && newest_end && end->time + start_time_tolerance < newest_end->time;
-  if (!ends_earlier && mpd.publish_time >= publish_time_) {
+  if (!ends_earlier && !has_other_start) {
     regression_check_.handle_newest_manifest();
-    return true;
+    return mpd.publish_time >= publish_time_ ||
+           poll_clock_step(mpd, end && newest_end && end->time > newest_end->time);
   }
   OlderManifest manifest{.version = {static_cast<std::uint64_t>(mpd.publish_time / 1ms),
                                      get_position(mpd, {}).part_count},
@@ -119,12 +126,28 @@ bool DashFollower::check_version(const Mpd& mpd) {
                              end->video->expand_template(end->video->media_template, end->segment));
   }
   regression_check_.handle_older_manifest(manifest);
-  // Without a timeline, the newest version stays valid, and the older one may never change.
-  if (!has_timeline_ && !has_other_start) {
-    context_.multiplexer.set_expiry_time(context_.manifest_url.get_path(),
-                                         context_.get_expiry_time(get_reload_interval()));
-  }
   return false;
+}
+
+// Such an MPD is from a cache, or the packager's clock has stepped back. No cache has later media.
+bool DashFollower::poll_clock_step(const Mpd& mpd, bool ends_later) {
+  earlier_publish_time_start_ = earlier_publish_time_start_.value_or(context_.now);
+  // The accepted version lacks no segment, so it stays valid.
+  context_.multiplexer.set_expiry_time(context_.manifest_url.get_path(),
+                                       context_.get_expiry_time(get_reload_interval()));
+  return ends_later || (!periods_.empty() && mpd.periods.back().start > periods_.back().start) ||
+         context_.now - *earlier_publish_time_start_ > max_cache_lag;
+}
+
+const Period* DashFollower::find_described_period(const Mpd& mpd) const {
+  const Duration max_start = context_.wall_time - availability_start_time_.value() +
+                             prepared_periods_.get_lead() + description_lead;
+  const Period* result = nullptr;
+  for (const Period& period : mpd.periods) {
+    if (!period.videos.empty() && (result == nullptr || period.start <= max_start))
+      result = &period;
+  }
+  return result;
 }
 
 // The stated time is older than the response, so it only shows a clock that is ahead.
@@ -138,7 +161,16 @@ void DashFollower::update_clock_offset(const Mpd& mpd) {
 
 void DashFollower::advance_downloads() {
   context_.has_restarted |= regression_check_.poll_restart();
-  for (auto& [key, follower] : followers_) follower.advance_downloads();
+  Duration period_start = Duration::min();
+  std::optional<Duration> previous_lag;
+  std::optional<Duration> lag;
+  for (auto& [key, follower] : followers_) {
+    if (std::exchange(period_start, std::get<Duration>(key)) != std::get<Duration>(key))
+      previous_lag = std::exchange(lag, std::nullopt);
+    if (previous_lag) follower.inherit_lag(*previous_lag);
+    follower.advance_downloads();
+    lag = std::max(lag.value_or(0s), follower.get_lag());
+  }
   skip_omitted_period();
 }
 
@@ -161,6 +193,10 @@ void DashFollower::skip_omitted_period() {
 
 void DashFollower::follow_period(const Period& period, StartPosition position,
                                  std::set<Key>& keys) {
+  PeriodTiming timing{availability_start_time_.value() + period.start, period.duration};
+  // An upload that waits for its time would expire.
+  if (prepared_periods_.is_prepared(period) && !context_.is_pushed)
+    timing.prepared_lead = prepared_periods_.get_lead();
   std::map<std::string, std::vector<std::string>> patterns_by_id;
   const auto follow_representation = [&](const Representation& representation,
                                          const Destination& destination) {
@@ -178,8 +214,7 @@ void DashFollower::follow_period(const Period& period, StartPosition position,
     RepresentationFollower& follower =
         followers_.try_emplace(key, context_, destination, position).first->second;
     context_.has_restarted |= follower.get_destination() != destination;
-    follower.update_representation(representation,
-                                   {*availability_start_time_ + period.start, period.duration});
+    follower.update_representation(representation, timing);
   };
   for (std::size_t index = 0; index < period.videos.size(); ++index) {
     const Destination tracks = list_tracks(context_.select_videos(period.videos), index);

@@ -123,6 +123,7 @@ void MediaDownload::handle_response_end() {
                               : "the source still has the file of the packager's previous run");
   }
   if (!is_withdrawn_) return;
+  if (context_.is_pushed && !options_.is_optional) context_.multiplexer.mark_damage();
   context_.multiplexer.cancel_object(name_);
   discard_published_bytes();
 }

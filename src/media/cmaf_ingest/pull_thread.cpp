@@ -41,6 +41,7 @@ void PullThread::pull_source(const std::stop_token& stop_token) {
     update_status(now, {puller.describe_problem(), puller.get_restart_count(),
                         multiplexer.get_discarded_size(), multiplexer.get_delivery_interval()});
   }
+  puller.release_late_records();
 }
 
 void PullThread::update_status(TimePoint now, const PullStatus& status) {

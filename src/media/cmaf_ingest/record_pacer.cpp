@@ -12,6 +12,9 @@ constexpr Duration segment_burst_duration = 30ms;
 constexpr Duration heartbeat_interval = 100ms;
 constexpr Duration padding_interval = 200ms;  // A viewer uses the CDN after a silence of 1 s.
 constexpr Duration delivery_tolerance = 300ms;
+// A standby must take over while the overdue segment is recent enough to be sent.
+constexpr Duration max_delivery_delay = 3s;
+constexpr Duration damage_duration = 3500ms;  // A standby waits for 3 damaged seconds.
 
 }  // namespace
 
@@ -55,11 +58,7 @@ void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
       static_cast<double>(queued_size_) >
       bucket_.get_rate() *
           to_seconds(std::max({max_backlog, start.duration, start.delivery_interval}));
-  if (is_late) {
-    discarded_size_ += std::exchange(queued_size_, 0);
-    for (const Entry& entry : std::exchange(queue_, {}))
-      handle_input_({.bytes = entry.record, .has_video = false, .is_late = true});
-  }
+  if (is_late) release_late_records();
   add_record(now, encode_record({RecordKind::padding}), true);
   InputData& fields = queue_.back().fields;
   fields.is_random_access = true;
@@ -72,11 +71,19 @@ void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
       INT32_MAX;
 }
 
+void RecordPacer::release_late_records() {
+  discarded_size_ += std::exchange(queued_size_, 0);
+  for (const Entry& entry : std::exchange(queue_, {}))
+    handle_input_({.bytes = entry.record, .has_video = false, .is_late = true});
+}
+
 void RecordPacer::restart_source(TimePoint now) {
   add_record(now, encode_record({RecordKind::reset}), false);
   queue_.back().fields.is_discontinuity = true;
   segments_.clear();
 }
+
+void RecordPacer::mark_damage(TimePoint now) { damage_end_time_ = now + damage_duration; }
 
 void RecordPacer::release_records(TimePoint now) {
   // An MPD may state its start seconds late, so the first segments can be old. Pacing them would
@@ -94,13 +101,15 @@ void RecordPacer::release_records(TimePoint now) {
     record_time_ = now;
   }
   // Until the next delivery is overdue, neither the origin nor a player may see a stalled input.
-  if (now - video_time_ > (delivery_interval_ * 3 / 2) + delivery_tolerance ||
+  const Duration max_delay = std::min(delivery_interval_ / 2, max_delivery_delay);
+  if (now - video_time_ > delivery_interval_ + max_delay + delivery_tolerance ||
       now - heartbeat_time_ < heartbeat_interval)
     return;
   heartbeat_time_ = now;
-  if (now - record_time_ < padding_interval) return handle_input_({});
+  const bool is_damaged = now < damage_end_time_;
+  if (now - record_time_ < padding_interval) return handle_input_({.is_damaged = is_damaged});
   record_time_ = now;
-  handle_input_({.bytes = encode_record({RecordKind::padding})});
+  handle_input_({.bytes = encode_record({RecordKind::padding}), .is_damaged = is_damaged});
 }
 
 void RecordPacer::update_rate(TimePoint now) {

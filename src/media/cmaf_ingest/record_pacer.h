@@ -31,7 +31,10 @@ class RecordPacer {
   // Adds a random access point. Marks the queue as late instead of delaying the segment by seconds.
   void start_segment(TimePoint now, const SegmentStart& start);
   void restart_source(TimePoint now);
+  // An upload is lost. The input counts as damaged, so that a standby that has it takes over.
+  void mark_damage(TimePoint now);
   void release_records(TimePoint now);  // Call it every few milliseconds.
+  void release_late_records();  // The whole queue, which the origin then stores but does not send.
   [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
 
  private:
@@ -48,6 +51,7 @@ class RecordPacer {
 
   double declared_rate_;  // In bytes per second.
   InputHandler handle_input_;
+  TimePoint damage_end_time_ = infinite_past;
   TokenBucket bucket_;
   std::deque<Entry> queue_;
   std::size_t queued_size_ = 0;

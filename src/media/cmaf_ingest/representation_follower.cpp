@@ -15,6 +15,7 @@ constexpr Duration period_end_tolerance = 50ms;
 constexpr Duration clock_tolerance = 2s;
 constexpr Duration assumed_segment_duration = 10s;  // Of an empty timeline.
 constexpr Duration max_lead = 10s;
+constexpr Duration max_inherited_lag = 10s;  // A period that is over shows its age as a lag.
 constexpr Duration min_write_pause = 500ms;  // After it, a file has probably stopped growing.
 constexpr Duration creation_poll_interval = 25ms;
 constexpr Duration overdue_poll_interval = 200ms;
@@ -83,6 +84,10 @@ void RepresentationFollower::advance_downloads() {
   check_progress();
 }
 
+void RepresentationFollower::inherit_lag(Duration lag) {
+  if (!newest_) lag_ = std::min(lag, max_inherited_lag);
+}
+
 bool RepresentationFollower::has_ended() const {
   if (next_) return !is_in_period(next_->time);
   return !is_in_period(newest_ ? newest_->time + newest_->duration : first_time_);
@@ -132,6 +137,18 @@ bool RepresentationFollower::is_in_period(std::uint64_t time) const {
          representation_.to_period_time(time) + period_end_tolerance < *timing_.duration;
 }
 
+// That of a prepared period follows from the clock.
+std::optional<DashSegment> RepresentationFollower::find_latest_segment(Duration period_time) const {
+  const std::optional<DashSegment> latest = representation_.find_latest_segment(period_time);
+  if (!latest || !timing_.prepared_lead || is_request_due(*latest)) return latest;
+  const double tick_count = (to_seconds(get_period_time() + *timing_.prepared_lead) *
+                             static_cast<double>(representation_.timescale)) -
+                            static_cast<double>(representation_.get_max_duration());
+  if (tick_count < 0) return std::nullopt;
+  return representation_.find_segment(representation_.time_offset +
+                                      static_cast<std::uint64_t>(std::min(tick_count, 1e18)));
+}
+
 // A low-latency timeline may list the segment in progress.
 bool RepresentationFollower::is_finished(const DashSegment& segment) const {
   return segment.is_listed && (!representation_.is_chunked() ||
@@ -141,6 +158,8 @@ bool RepresentationFollower::is_finished(const DashSegment& segment) const {
 // A request before the source has the segment would leave a 404 in the broadcaster's caches. So it
 // waits for the time that the MPD states, unless the previous segment shows another one.
 bool RepresentationFollower::is_request_due(const DashSegment& segment) const {
+  if (segment.is_listed && timing_.prepared_lead)
+    return get_availability_time(segment) - get_period_time() <= *timing_.prepared_lead;
   if (segment.is_listed || context_.is_pushed) return true;
   if (representation_.has_timeline() && !representation_.is_chunked()) return false;
   if (next_due_time_) return context_.now >= *next_due_time_;
@@ -175,7 +194,7 @@ void RepresentationFollower::choose_first_segment() {
   const StartPosition position = *std::exchange(start_position_, std::nullopt);
   evidence_.expects_old_files = context_.run_index > 0 && !context_.is_pushed;
   if (position == StartPosition::next_segment) evidence_.difference = RunDifference::different;
-  const std::optional<DashSegment> latest = representation_.find_latest_segment(get_period_time());
+  const std::optional<DashSegment> latest = find_latest_segment(get_period_time());
   if (!latest || position == StartPosition::first_segment) return;
   const std::uint64_t end_time = latest->time + latest->duration;
   const bool is_in_progress = representation_.is_chunked() && !representation_.has_timeline();
@@ -231,8 +250,7 @@ void RepresentationFollower::update_next_segments() {
 }
 
 void RepresentationFollower::start_downloads() {
-  const std::optional<DashSegment> latest =
-      representation_.find_latest_segment(get_period_time() - lag_);
+  const std::optional<DashSegment> latest = find_latest_segment(get_period_time() - lag_);
   if (next_ && latest && latest->is_listed && !context_.is_pushed && newest_ &&
       latest->number > next_->number + max_lag_segment_count) {
     next_ = latest;  // After an outage, the earlier segments would delay the live ones.
@@ -345,6 +363,10 @@ void RepresentationFollower::start_download(const DashSegment& segment) {
       representation_.has_timeline() && !segment.is_listed && evidence_.expects_old_files;
   const Duration end_time =
       is_in_progress ? context_.wall_time + duration : timing_.start_time + get_end_time(segment);
+  // A packager need not keep the segments of a period that it has finished.
+  const bool is_unconfirmed_past =
+      !segment.is_listed && !newest_ &&
+      get_period_time() - lag_ - clock_tolerance >= timing_.duration.value_or(Duration::max());
   announced_names_.erase(url.target);
   MediaOptions options{
       .download = {.url = url,
@@ -355,8 +377,7 @@ void RepresentationFollower::start_download(const DashSegment& segment) {
       .destination = destination_,
       .initialization = initialization_,
       .max_segment_duration = representation_.to_duration(representation_.get_max_duration()),
-      .is_optional =
-          segment.time < min_required_time_ || (!segment.is_listed && !newest_ && is_period_over()),
+      .is_optional = segment.time < min_required_time_ || is_unconfirmed_past,
       .handle_start = [this, segment] { start_segment(segment); }};
   entries_[segment.time] = {
       segment, std::make_unique<MediaDownload>(context_, evidence_, std::move(options))};

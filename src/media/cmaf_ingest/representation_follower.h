@@ -10,6 +10,8 @@ namespace fogrelay::cmaf_ingest {
 struct PeriodTiming {
   Duration start_time{};  // Since the Unix epoch.
   std::optional<Duration> duration;
+  // Set if the timeline lists segments before their time. Each is then due this much before it.
+  std::optional<Duration> prepared_lead;
 };
 
 class RepresentationFollower {
@@ -25,6 +27,9 @@ class RepresentationFollower {
   void update_representation(const Representation& representation, const PeriodTiming& timing);
   void advance_downloads();
   [[nodiscard]] const Destination& get_destination() const { return destination_; }
+  [[nodiscard]] Duration get_lag() const { return lag_; }
+  // `lag` is that of the previous period. It applies until a segment of this one has appeared.
+  void inherit_lag(Duration lag);
 
  private:
   struct Entry {
@@ -49,6 +54,7 @@ class RepresentationFollower {
   [[nodiscard]] bool is_in_period(std::uint64_t time) const;
   [[nodiscard]] bool has_ended() const;  // No further segment is in the period.
   [[nodiscard]] bool is_period_over() const;
+  [[nodiscard]] std::optional<DashSegment> find_latest_segment(Duration period_time) const;
   [[nodiscard]] bool is_finished(const DashSegment& segment) const;
   [[nodiscard]] bool is_request_due(const DashSegment& segment) const;
   [[nodiscard]] Duration get_poll_interval(const Entry& entry, bool is_first_absent) const;

@@ -23,6 +23,7 @@ class SourcePuller {
   void set_time(TimePoint now, Duration wall_time);
   void advance_downloads();
   void repeat_documents() { context_.multiplexer.repeat_documents(); }
+  void release_late_records() { context_.multiplexer.release_late_records(); }
 
   // What is wrong with the source at present, or an empty text.
   [[nodiscard]] std::string describe_problem() const;

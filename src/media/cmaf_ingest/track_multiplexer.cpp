@@ -155,6 +155,17 @@ void TrackMultiplexer::release_records() {
   }
 }
 
+void TrackMultiplexer::release_late_records() {
+  for (Track& track : tracks_) {
+    end_deferral(track);
+    track.pacer.release_late_records();
+  }
+}
+
+void TrackMultiplexer::mark_damage() {
+  for (Track& track : tracks_) track.pacer.mark_damage(now_);
+}
+
 std::uint64_t TrackMultiplexer::get_discarded_size() const {
   std::uint64_t size = 0;
   for (const Track& track : tracks_) size += track.pacer.get_discarded_size();

@@ -52,6 +52,9 @@ class TrackMultiplexer {
   // if they have received neither media nor its manifest since the last restart.
   bool restart_source();
   void release_records();
+  // For these two, see RecordPacer.
+  void release_late_records();
+  void mark_damage();
 
   [[nodiscard]] bool has_run_content() const { return has_run_content_; }
   [[nodiscard]] bool has_carried_video() const { return has_carried_video_; }

@@ -39,5 +39,15 @@ TEST(RecordPacerTest, WholeSegmentIsSentWithoutABurst) {
   EXPECT_NEAR(size, 110'000, 20'000);
 }
 
+TEST(RecordPacerTest, HeartbeatEndsWithinTheReplayLimitOfAnOverdueLongSegment) {
+  TimePoint now{10s};
+  TimePoint input_time;
+  RecordPacer pacer{Bitrate::from_mbps(1), [&](const InputData& /*input*/) { input_time = now; }};
+  pacer.start_segment(now, {.duration = 12s, .delivery_interval = 12s});
+  for (; now < TimePoint{40s}; now += 5ms) pacer.release_records(now);
+  EXPECT_GT(input_time, TimePoint{25s});
+  EXPECT_LT(input_time, TimePoint{26s});
+}
+
 }  // namespace
 }  // namespace fogrelay::cmaf_ingest

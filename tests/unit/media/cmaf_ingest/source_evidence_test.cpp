@@ -79,6 +79,7 @@ class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
 
   // The store gets late input too, as that of `fogrelay fetch` does.
   void add_input(std::size_t /*track_index*/, const InputData& input) {
+    if (input.is_damaged) damaged_seconds.insert(server.time / 1s);
     if (input.bytes.empty()) return;
     has_gap |= input.is_discontinuity;
     EXPECT_TRUE(store.add_chunk(
@@ -88,6 +89,7 @@ class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
     if (record.kind == RecordKind::document) {
       for (const auto& [id, object] : store.get_objects()) check_object(object);
     } else if (record.has_checksum()) {
+      media_size += record.body.size();
       check_object(store.get_objects().at(record.object_id));
     }
   }
@@ -161,6 +163,8 @@ class SourceEvidenceTest : public testing::TestWithParam<SourceKind> {
   bool is_packager_running = true;
   std::size_t restart_count = 0;
   cmaf::ObjectStore store{{}, [this] { ++restart_count; }};
+  std::size_t media_size = 0;
+  std::set<std::int64_t> damaged_seconds;
   bool has_gap = false;
   bool allows_wrong_prefix = false;  // Of an object that has not ended.
   std::set<std::string> wrong_names;
@@ -549,6 +553,149 @@ TEST_P(PeriodTest, PeriodWhoseMediaEndsEarlyIsNotReportedAfterItsEnd) {
 INSTANTIATE_TEST_SUITE_P(Sources, PeriodTest,
                          testing::Values(numbered_files, chunked_streams, timeline,
                                          chunked_timeline),
+                         testing::PrintToStringParamName());
+
+using PushedSourceTest = SourceEvidenceTest;
+
+TEST_P(PushedSourceTest, LostUploadMarksTheInputAsDamaged) {
+  start_stream(/*is_pushed=*/true);
+  run_for(10s);
+  EXPECT_THAT(damaged_seconds, IsEmpty());
+  const std::string path = MockPackager::get_path("audio", get_packager().get_number() + 1);
+  get_packager().lost_paths = {path, path + ".3"};
+  run_for(15s);
+  EXPECT_GE(damaged_seconds.size(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, PushedSourceTest,
+                         testing::Values(numbered_streams, chunked_streams, timeline, hls,
+                                         hls_parts),
+                         testing::PrintToStringParamName());
+
+using MpdVersionTest = SourceEvidenceTest;
+
+TEST_P(MpdVersionTest, StepOfThePackagersClockIsNoRestart) {
+  Duration clock_error{};
+  get_packager().edit_manifest = [&](std::string& text) {
+    boost::replace_first(text, "publishTime=\"" + format_time(server.time),
+                         "publishTime=\"" + format_time(server.time + clock_error));
+  };
+  start_stream();
+  clock_error = -60s;
+  run_for(20s);
+  EXPECT_EQ(restart_count, 0);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  const cmaf::StoredDocument* document = store.find_document("/live.mpd");
+  ASSERT_NE(document, nullptr);
+  EXPECT_THAT(document->content, HasSubstr(format_time(server.time - 60s).substr(0, 17)));
+}
+
+TEST_P(MpdVersionTest, PeriodWhoseStartSlidesWithTheWindowIsOnePeriod) {
+  get_packager().edit_manifest = [&](std::string& text) {
+    const std::uint64_t count = std::max<std::uint64_t>(get_packager().get_number(), 5) - 5;
+    boost::replace_first(text, "<Period>",
+                         fmt::format(R"(<Period id="0" start="PT{}S">)", 2 * count));
+    std::string attributes = fmt::format(R"(startNumber="{}" )", count + 1);
+    if (GetParam().layout == Layout::timeline) {
+      attributes += fmt::format(R"(presentationTimeOffset="{}" )", 2000 * count);
+      for (std::uint64_t index = 0; index < count; ++index)
+        boost::replace_all(text, R"(<SegmentTimeline><S d="2000"/>)", "<SegmentTimeline>");
+      boost::replace_all(text, "<SegmentTimeline><S ",
+                         fmt::format(R"(<SegmentTimeline><S t="{}" )", 2000 * count));
+    }
+    boost::replace_all(text, "<SegmentTemplate ", "<SegmentTemplate " + attributes);
+  };
+  start_stream();
+  const std::size_t start_size = media_size;
+  run_for(30s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  EXPECT_THAT(problems, IsEmpty());
+  EXPECT_LE(media_size - start_size, 2 * 16 * get_packager().get_segment("video", 1).size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, MpdVersionTest,
+                         testing::Values(numbered_files, chunked_streams, timeline),
+                         testing::PrintToStringParamName());
+
+// The second period starts at 20 s, and has the video segments from 101 on.
+class SecondPeriodTest : public SourceEvidenceTest {
+ protected:
+  void add_period(Duration duration, const std::string& timeline_element) {
+    get_packager().edit_manifest = [=](std::string& text) {
+      boost::replace_first(
+          text, "</Period>",
+          fmt::format(R"(</Period><Period start="PT20S" duration="PT{}S">)"
+                      R"(<AdaptationSet contentType="video"><Representation id="ad" bandwidth="1">)"
+                      R"(<SegmentTemplate timescale="1000" duration="2000" startNumber="101" )"
+                      R"(media="video-$Number$.m4s">{}</SegmentTemplate></Representation>)"
+                      "</AdaptationSet></Period>",
+                      duration / 1s, timeline_element));
+    };
+  }
+  void write_segment(std::uint64_t number) {
+    server.write_file(MockPackager::get_path("video", number),
+                      get_packager().get_segment("video", number));
+  }
+  void run_until(Duration time) { run_for(get_packager().start_time + time - server.time); }
+};
+
+using PreparedPeriodTest = SecondPeriodTest;
+
+TEST_P(PreparedPeriodTest, ListedSegmentsWaitForTheirTime) {
+  for (std::uint64_t number = 101; number <= 115; ++number) write_segment(number);
+  start_stream();
+  add_period(30s, R"(<SegmentTimeline><S d="2000" r="14"/></SegmentTimeline>)");
+  run_until(17s);
+  EXPECT_EQ(read_object("/video-101.m4s"), "");
+  EXPECT_EQ(store.get_source().renditions.at(0).representation_id, "video");
+  run_until(21s);
+  EXPECT_THAT(list_missing_segments(5), IsEmpty());
+  is_packager_running = false;
+  for (std::uint64_t number = 101; number <= 114; ++number) {
+    run_for(2s);
+    EXPECT_NE(read_object(MockPackager::get_path("video", number)), "") << number;
+    EXPECT_EQ(read_object(MockPackager::get_path("video", number + 1)), "") << number;
+  }
+}
+
+TEST_P(PreparedPeriodTest, OriginThatStartsInItContinuesAtThePresentTime) {
+  for (std::uint64_t number = 101; number <= 115; ++number) write_segment(number);
+  add_period(30s, R"(<SegmentTimeline><S d="2000" r="14"/></SegmentTimeline>)");
+  run_until(21s);
+  is_packager_running = false;
+  run_until(31s);
+  start_origin();
+  run_until(37s);
+  EXPECT_NE(read_object("/video-108.m4s"), "");
+  EXPECT_EQ(read_object("/video-110.m4s"), "");
+}
+
+TEST_P(PreparedPeriodTest, TimelineThatIsAheadOfTheClockIsNotPrepared) {
+  get_packager().stated_start_time += 30s;
+  start_stream();
+  run_until(21s);
+  write_segment(101);
+  add_period(30s, R"(<SegmentTimeline><S d="2000"/></SegmentTimeline>)");
+  run_until(23s);
+  EXPECT_NE(read_object("/video-101.m4s"), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, PreparedPeriodTest, testing::Values(timeline),
+                         testing::PrintToStringParamName());
+
+using LatePeriodTest = SecondPeriodTest;
+
+TEST_P(LatePeriodTest, PeriodOfOneSegmentFromALatePackagerIsCarried) {
+  get_packager().lag = 3s;
+  add_period(2s, "");
+  start_stream();
+  run_until(25s);
+  write_segment(101);
+  run_for(3s);
+  EXPECT_NE(read_object("/video-101.m4s"), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, LatePeriodTest, testing::Values(numbered_files),
                          testing::PrintToStringParamName());
 
 using HlsSourceTest = SourceEvidenceTest;
