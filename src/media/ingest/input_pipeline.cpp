@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/map_lookup.h"
 #include "media/ingest/browser_limits.h"
 
 namespace fogrelay::ingest {
@@ -30,6 +31,8 @@ constexpr Duration min_preferred_duration = 2s;
 // doubles it.
 constexpr Duration min_recovery_duration = 10s;
 constexpr int max_recovery_doubling_count = 5;
+constexpr Duration failure_retention = 600s;  // Since the host's last failure.
+constexpr std::size_t max_failed_host_count = 64;
 constexpr Duration max_keyframe_wait = 4s;  // For an encoder that does not mark its keyframes.
 constexpr Duration max_input_gap = 1s;
 
@@ -39,6 +42,10 @@ std::string find_address(std::string_view sender_name) {
     if (parse_address(text)) return std::string{text};
   }
   return {};
+}
+
+std::string find_host(std::string_view sender_name) {
+  return EncoderStatus{find_address(sender_name)}.get_host();
 }
 
 bool has_address(std::string_view sender_name, std::string_view address) {
@@ -82,6 +89,7 @@ void InputPipeline::remove_sender(const std::string& sender_name) {
   if (active_sender_ != nullptr && active_sender_->first == sender_name) {
     spdlog::info("input from {} ended", sender_name);
     scanner_.flush_packets();
+    record_failure();
     active_sender_ = nullptr;
   }
   senders_.erase(sender_name);
@@ -149,7 +157,7 @@ std::vector<EncoderStatus> InputPipeline::list_encoders(TimePoint now) const {
   for (const NamedSender& sender : senders_) {
     const SenderActivity& activity = sender.second.get_activity();
     const EncoderStatus encoder{find_address(sender.first), &sender == active_sender_,
-                                now - activity.primary_time < max_input_gap};
+                                get_input_time(sender.second) > now - max_input_gap};
     // A UDP sender never closes, so its silence stands for that.
     if (!encoder.address.empty() &&
         (encoder.is_active || now - activity.packet_time < video_timeout)) {
@@ -216,7 +224,7 @@ void InputPipeline::update_codec_headers(TimePoint now, NamedSender& named_sende
   auto& [name, sender] = named_sender;
   std::optional<CodecHeaders> headers = sender.take_codec_headers(now);
   if (!headers) return;
-  headers->host = EncoderStatus{find_address(name)}.get_host();
+  headers->host = find_host(name);
   headers->start_time = sender.codec_headers ? sender.codec_headers->start_time : now;
   // Another origin can supply the parameter sets after the sender has become active.
   are_cached_headers_due_ |= &named_sender == active_sender_ && headers->parameter_sets.empty() &&
@@ -249,7 +257,7 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
     if (is_excluded_at_start(name)) return;
     if (can_take_over(now, sender)) {
       if (active_sender_ != nullptr) {
-        ++active_sender_->second.failure_count;
+        record_failure();
         spdlog::warn("input from {} is replaced, because it sends no {}", active_sender_->first,
                      sender.declares_video() ? "video" : "audio");
       }
@@ -302,6 +310,26 @@ void InputPipeline::follow_active_program() {
   }
 }
 
+void InputPipeline::record_failure() {
+  const auto& [name, sender] = *active_sender_;
+  // An encoder that resumes at a keyframe starts with audio.
+  if (sender.get_activity().primary_time == infinite_past) return;
+  failures_[find_host(name)] = {get_failure_count(last_active_time_, name) + 1, last_active_time_};
+  if (failures_.size() <= max_failed_host_count) return;
+  failures_.erase(std::ranges::min_element(
+      failures_, {}, [](const auto& entry) { return entry.second.last_time; }));
+}
+
+int InputPipeline::get_failure_count(TimePoint now, const std::string& sender_name) const {
+  const Failures* failures = find_value(failures_, find_host(sender_name));
+  return failures != nullptr && now - failures->last_time < failure_retention ? failures->count : 0;
+}
+
+// Of the last video, or of the last audio if no program so far had video.
+TimePoint InputPipeline::get_input_time(const InputSender& sender) const {
+  return expects_video_ ? sender.get_activity().video_time : sender.get_activity().primary_time;
+}
+
 // If both senders were silent, their common path has stalled, and the active one may be about to
 // resume too. It gets that time once, so that a standby that sends in bursts can still take over.
 void InputPipeline::record_standby_resumption(TimePoint now, const InputSender& standby) {
@@ -342,8 +370,8 @@ bool InputPipeline::can_take_over(TimePoint now, const InputSender& standby) con
 }
 
 bool InputPipeline::is_excluded_at_start(const std::string& sender_name) const {
-  return is_chosen_host_required_ && sender_change_count_ == 0 &&
-         !find_address(sender_name).empty() && !has_address(sender_name, chosen_host_);
+  return is_chosen_host_required_ && !has_relayed_video_ && !find_address(sender_name).empty() &&
+         !has_address(sender_name, chosen_host_);
 }
 
 const std::string& InputPipeline::get_target_address() const {
@@ -359,17 +387,17 @@ bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
   const std::string& address = get_target_address();
   if (!has_address(name, address) || has_address(active_sender_->first, address)) return false;
   const SenderActivity& activity = sender.get_activity();
-  const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
-  const TimePoint previous_time = std::exchange(preferred_input_time_, input_time);
+  const TimePoint previous_time = std::exchange(preferred_input_time_, get_input_time(sender));
   if (now - previous_time > max_input_gap) preferred_start_time_ = now;
   Duration min_duration = min_preferred_duration;
-  if (preferred_address_.empty() && sender.failure_count > 0) {
+  if (const int failure_count = get_failure_count(now, name);
+      preferred_address_.empty() && failure_count > 0) {
     // A gap in which the active sender would have taken over from this one is an interruption too.
     if (now - previous_time >= takeover_timeout &&
         active_sender_->second.get_activity().pes_start_times.front() > previous_time)
       preferred_start_time_ = now;
-    min_duration = min_recovery_duration *
-                   (1 << std::min(sender.failure_count - 1, max_recovery_doubling_count));
+    min_duration =
+        min_recovery_duration * (1 << std::min(failure_count - 1, max_recovery_doubling_count));
   }
   const bool can_mark_keyframe =
       now - std::max(activity.keyframe_time, sender.get_start_time()) < random_access_timeout;
@@ -407,6 +435,7 @@ void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
   aac_inserter_ ? scanner_.scan_packets(aac_inserter_->insert_audio(packets), has_whole_frames)
                 : scanner_.scan_packets(packets, has_whole_frames);
   const TimePoint video_time = active_sender_->second.get_activity().video_time;
+  has_relayed_video_ |= video_time > infinite_past;
   if (video_time > infinite_past && now - video_time > video_timeout && can_log_problem(now)) {
     spdlog::error("input from {} continues, but has had no video for {:.0f} s",
                   active_sender_->first, to_seconds(now - video_time));

@@ -47,7 +47,7 @@ class InputPipeline {
   // The same for the time in which set_preferred_encoder selects none.
   void set_default_encoder(const std::string& address);
   // The same for the time in which neither of those two selects a sender. While `is_required`, no
-  // other network encoder can be the first active sender.
+  // other network encoder can be active before the first video.
   void set_chosen_encoder(const std::string& host, bool is_required);
   void restore_codec_headers(const CodecHeaders& headers);  // Call it before any input.
   void set_peer_codec_headers(std::vector<CodecHeaders> headers);
@@ -67,6 +67,10 @@ class InputPipeline {
  private:
   using Senders = std::map<std::string, InputSender>;
   using NamedSender = Senders::value_type;
+  struct Failures {
+    int count = 0;
+    TimePoint last_time;
+  };
 
   void add_input(TimePoint now, const std::string& sender_name,
                  void (InputSender::*add_to_sender)(TimePoint, ByteView), ByteView bytes);
@@ -79,6 +83,10 @@ class InputPipeline {
   [[nodiscard]] bool is_excluded_at_start(const std::string& sender_name) const;
   [[nodiscard]] const std::string& get_target_address() const;
   [[nodiscard]] bool is_switch_due(TimePoint now, const NamedSender& standby);
+  // The active sender has closed or is replaced.
+  void record_failure();
+  [[nodiscard]] int get_failure_count(TimePoint now, const std::string& sender_name) const;
+  [[nodiscard]] TimePoint get_input_time(const InputSender& sender) const;
   void record_standby_resumption(TimePoint now, const InputSender& standby);
   void follow_active_program();
   void activate_sender(TimePoint now, NamedSender& named_sender);
@@ -98,7 +106,9 @@ class InputPipeline {
   std::optional<AacInserter> aac_inserter_;
   TsScanner scanner_;
   Senders senders_;
-  NamedSender* active_sender_ = nullptr;  // In `senders_`.
+  NamedSender* active_sender_ = nullptr;      // In `senders_`.
+  std::map<std::string, Failures> failures_;  // By host, because each connection has another port.
+  bool has_relayed_video_ = false;
   CodecHeaderCache header_cache_;
   bool are_cached_headers_due_ = false;  // Until scanner_ has the active sender's codec_headers.
   std::string preferred_address_;

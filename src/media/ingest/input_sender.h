@@ -65,7 +65,6 @@ class InputSender {
 
   std::optional<CodecHeaders> codec_headers;  // From CodecHeaderCache.
   bool is_logged_as_backup = false;           // Since it was last active.
-  int failure_count = 0;                      // How often another sender has taken over from it.
 
  private:
   struct RtpStream {

@@ -77,6 +77,16 @@ TEST_F(EncoderChoiceTest, TheBackupReplacesALateEncoderOnlyUntilItArrives) {
   EXPECT_THAT(tracker->get_report().choice, FieldsAre(1, primary_host));
 }
 
+TEST_F(EncoderChoiceTest, TheBackupWaitsWhileTheChosenEncoderSendsOnlyAudio) {
+  start_origin({1, primary_host}, true);
+  containers::TsBuilder& builder = builders[primary_host];
+  for (int index = 0; index < 9; ++index) {
+    send_frames(100ms, {backup_host});
+    pipeline.add_bytes(now, primary_host + ":1", builder.build_tables());
+  }
+  EXPECT_THAT(send_frames(15s, {primary_host, backup_host}), ElementsAre(primary_host));
+}
+
 TEST_F(EncoderChoiceTest, AnEncoderThatNeverArrivesIsReplaced) {
   start_origin({1, primary_host}, false);
   send_frames(31s, {backup_host});

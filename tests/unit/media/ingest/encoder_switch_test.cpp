@@ -1,4 +1,5 @@
 // An operator's choice between two encoders.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "media/ingest/input_pipeline.h"
@@ -15,8 +16,6 @@ class EncoderSwitchTest : public testing::Test {
  protected:
   // Each encoder sends 10 frames per second, and marks no keyframe.
   void send_frames(Duration duration, std::size_t encoder_count) {
-    constexpr std::array names{"UDP sender 192.0.2.7:1",
-                               "SRT connection 2 from 192.0.2.70:1 (program 1)"};
     for (const TimePoint end_time = now + duration; now < end_time; now += 100ms) {
       for (std::size_t index = 0; index < encoder_count; ++index) {
         containers::TsBuilder& builder = builders.at(index);
@@ -29,6 +28,8 @@ class EncoderSwitchTest : public testing::Test {
     }
   }
 
+  std::array<std::string, 2> names{"UDP sender 192.0.2.7:1",
+                                   "SRT connection 2 from 192.0.2.70:1 (program 1)"};
   TimePoint now;
   std::array<containers::TsBuilder, 2> builders;
   RecordedInput output;
@@ -57,6 +58,31 @@ TEST_F(EncoderSwitchTest, PreferredEncoderTakesOverAndReturnsOnlyOnceItIsStable)
   pipeline.set_preferred_encoder("");
   send_frames(7s, 2);
   EXPECT_EQ(get_primary_host(), "192.0.2.70");
+  EXPECT_EQ(output.discontinuity_offsets.size(), 3);
+}
+
+TEST_F(EncoderSwitchTest, EncoderWithOnlyAudioIsNotListedAsSending) {
+  containers::TsBuilder builder{.video_stream_type = 0};
+  for (int index = 0; index < 50; ++index) {
+    send_frames(100ms, 1);
+    pipeline.add_bytes(
+        now, names[1],
+        containers::join_bytes({builder.build_tables(), builder.build_audio(index * 9000)}));
+  }
+  EXPECT_THAT(pipeline.list_encoders(now), ElementsAre(FieldsAre("192.0.2.70:1", false, false),
+                                                       FieldsAre("192.0.2.7:1", true, true)));
+}
+
+TEST_F(EncoderSwitchTest, FailuresOfAHostAddUpAcrossItsConnections) {
+  pipeline.set_default_encoder("192.0.2.70");
+  for (int port = 1; port <= 8; ++port) {
+    names[1] = fmt::format("SRT connection {0} from 192.0.2.70:{0}", port);
+    send_frames(port == 1 ? 20s : 9s, 2);
+    if (port % 2 == 1) pipeline.remove_sender(names[1]);
+    send_frames(1400ms, 1);
+  }
+  EXPECT_EQ(output.discontinuity_offsets.size(), 2);
+  send_frames(20s, 2);
   EXPECT_EQ(output.discontinuity_offsets.size(), 3);
 }
 
