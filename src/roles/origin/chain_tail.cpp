@@ -61,12 +61,12 @@ const TimedInput& get_run_at(const RunRange& runs, std::size_t offset) {
 }
 
 ChainTail::ChainTail(const OriginConfig& config, const std::vector<ChainLink>& chain,
-                     std::optional<TimePoint> origin_time)
+                     std::optional<TimePoint> origin_time, Duration input_lag)
     : config_{config}, origin_time_{origin_time} {
   Duration depth{};
   Bytes buffer;
   for (const ChainLink& link : chain) {
-    if (link.chunk == nullptr || depth >= get_max_chain_distance(config)) break;
+    if (link.chunk == nullptr || depth >= get_max_chain_distance(config) + input_lag) break;
     const ChunkHeader& header = link.chunk->header;
     const std::optional<ChunkContent> content =
         open_chunk(link.chunk->sealed_chunk,
@@ -169,13 +169,14 @@ std::optional<std::size_t> ChainTail::match_last_packets(const RunRange& runs,
   return std::nullopt;
 }
 
-// A restarted encoder repeats its timestamps, but much later than any skew explains.
+// A restarted encoder repeats its timestamps, but much later than any skew or stall explains.
 bool ChainTail::covers_run(const TimedInput& run) const {
   if (parts_.empty() || !origin_time_) return false;
   const std::optional<Duration> distance = find_distance(run, parts_.front());
-  return distance && *distance <= 0us &&
-         std::chrono::abs(run.arrival_time - *distance - *origin_time_) <=
-             get_max_chain_distance(config_);
+  if (!distance || *distance > 0us) return false;
+  const Duration skew = run.arrival_time - *distance - *origin_time_;
+  return skew >= -get_max_chain_distance(config_) &&
+         skew - run.lag <= get_max_chain_distance(config_);
 }
 
 // Clears the continuity counters. Each origin numbers the tables of a multiplex from its own start.

@@ -36,9 +36,9 @@ struct InputPosition {
 class ChainTail {
  public:
   // `chain` is newest first, and `origin_time` is that of chain.front(). `config` must outlive
-  // *this.
+  // *this. A stall has left this origin's input `input_lag` behind the chain.
   ChainTail(const OriginConfig& config, const std::vector<ChainLink>& chain,
-            std::optional<TimePoint> origin_time);
+            std::optional<TimePoint> origin_time, Duration input_lag = {});
 
   // Where the input that the chain lacks starts in `runs`. Also calibrates covers_run.
   [[nodiscard]] std::optional<InputPosition> locate_end(const RunRange& runs);

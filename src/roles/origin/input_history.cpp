@@ -10,14 +10,31 @@ namespace {
 
 // A connection can start inside a frame, and has no media time until the next one.
 constexpr Duration first_frame_timeout = 500ms;
+constexpr double max_clock_drift = 0.01;  // Of the encoder. It must not add up to a lag.
+constexpr Duration max_input_lag = 30s;  // An encoder's connection does not outlast a longer stall.
 
 }  // namespace
 
 void InputHistory::add_input(TimePoint now, const InputData& input) {
-  runs_.push_back(share_input(now, input));
+  runs_.push_back(share_input(now, input, measure_lag(now, input)));
+  if (input.media_time) timed_run_ = runs_.back();
   const TimePoint min_arrival_time =
       retention_.poll_start_time(now) - get_max_chain_distance(config_);
   while (runs_.front()->arrival_time < min_arrival_time) runs_.pop_front();
+}
+
+Duration InputHistory::measure_lag(TimePoint now, const InputData& input) const {
+  if (!timed_run_ || !input.media_time) return 0us;
+  const Duration step = *input.media_time - timed_run_->data.fields.media_time.value();
+  // A restarted encoder repeats its timestamps. One that reconnects can send its queue.
+  if (step < 0us && (input.is_discontinuity || step < -first_frame_timeout)) return 0us;
+  const Duration elapsed = scale_duration(now - timed_run_->arrival_time, 1 - max_clock_drift);
+  return std::max(0us, timed_run_->lag + elapsed - step);
+}
+
+Duration InputHistory::get_input_lag(std::optional<TimePoint> origin_time) const {
+  if (!timed_run_ || !origin_time) return 0us;
+  return std::clamp(*origin_time - timed_run_->arrival_time + timed_run_->lag, 0us, max_input_lag);
 }
 
 std::vector<InputSlice> InputHistory::find_gap(ChainTail tail, ChainTail successor) const {

@@ -24,6 +24,8 @@ class InputHistory {
   // The input that arrived until `time` is too late to send.
   void mark_late_input(TimePoint time) { late_time_ = time; }
 
+  // How far a stall has left the input behind a chunk with this origin time.
+  [[nodiscard]] Duration get_input_lag(std::optional<TimePoint> origin_time) const;
   // Returns the input after `tail`. It continues the chain if its position is exact and its age is
   // within the backlog budget, and otherwise starts at a recent keyframe. The time by which the
   // previous leader received the input later does not count against the budget.
@@ -41,6 +43,7 @@ class InputHistory {
   void end_term() { awaited_tail_.reset(); }
 
  private:
+  [[nodiscard]] Duration measure_lag(TimePoint now, const InputData& input) const;
   [[nodiscard]] std::vector<InputSlice> slice_runs(std::size_t offset,
                                                    std::size_t end_offset) const;
   [[nodiscard]] Duration get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
@@ -52,6 +55,7 @@ class InputHistory {
   const OriginConfig& config_;
   InputRetention retention_;
   std::deque<SharedRun> runs_;
+  SharedRun timed_run_;  // The last one with a media time, or null.
   TimePoint late_time_ = infinite_past;
   std::optional<ChainTail> awaited_tail_;
 };

@@ -37,6 +37,8 @@ class InputShaper {
   // `pause_duration`.
   void handle_pause(TimePoint now, Duration pause_duration);
   void handle_timeout(TimePoint now);
+  // The input that is not yet released is late, and so is further input up to a keyframe.
+  void discard_queue();
   // Forgets the backlog, and the input that is not yet released.
   void clear_backlog();
   // Replaces the input that is not yet released with `runs`, which add_input has already had. Their
@@ -74,7 +76,6 @@ class InputShaper {
   void drain_backlog(TimePoint now);
   [[nodiscard]] bool can_resume_at_keyframe() const;
   void enforce_budget();
-  void discard_queue();
   void discard_input(TimePoint arrival_time, const InputData& input);
   void release_input();
 

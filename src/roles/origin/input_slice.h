@@ -11,12 +11,14 @@ namespace fogrelay::origin {
 struct TimedInput {
   TimePoint arrival_time;
   OwnedInputData data;
+  Duration lag{};  // How long a stall has held it back, by its media time.
 };
 
 using SharedRun = std::shared_ptr<const TimedInput>;
 
-[[nodiscard]] inline SharedRun share_input(TimePoint arrival_time, const InputData& input) {
-  return std::make_shared<const TimedInput>(TimedInput{arrival_time, OwnedInputData{input}});
+[[nodiscard]] inline SharedRun share_input(TimePoint arrival_time, const InputData& input,
+                                           Duration lag = {}) {
+  return std::make_shared<const TimedInput>(TimedInput{arrival_time, OwnedInputData{input}, lag});
 }
 
 struct InputSlice {

@@ -134,30 +134,47 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
     } else if (age < max_queue_duration_) {
       return;
     }
-    TrackLog& log = log_.open_track(track_id_);
-    const SequenceNumber sequence = std::exchange(next_sequence_, next_sequence_.get_next());
-    LoggedChunk chunk{.header = {.sequence = sequence,
-                                 .predecessor = log.get_published_sequence(),
-                                 .origin_time = now - clock_zero_time,
-                                 .key_id = key_id,
-                                 .track_id = track_id_,
-                                 .format = format_,
-                                 .media_time = draft.media_time},
-                      .wall_time = config_.get_wall_time(now)};
-    next_offsets_.erase(next_offsets_.begin(), next_offsets_.lower_bound(draft.anchor));
-    std::uint64_t& offset = next_offsets_[draft.anchor];
-    const LatePreamble preamble = encode_late_preamble(draft.anchor, offset);
-    offset += draft.size;
-    Bytes payload;
-    payload.reserve(draft.size);
-    for (const InputSlice& slice : draft.slices) append_bytes(payload, slice.bytes);
-    chunk.sealed_chunk = seal_chunk(
-        chunk.header, preamble, payload, config_.keys->derive_content_key(track_id_, key_id),
-        derive_signing_key(config_.keys->get_chunk_generation(key_id).signing_seed.value()));
+    LoggedChunk chunk = seal_first_draft(now, clock_zero_time, key_id);
     server_.push_chunks(now, Audience::origins, {&chunk});
-    log.add_chunk(now, std::move(chunk));
-    log.observe_publication(sequence);  // No viewer receives the chunk, so it needs no commit.
+    log_chunk(now, std::move(chunk));
   }
+}
+
+void LateInputStore::flush_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id) {
+  for (; !drafts_.empty(); drafts_.pop_front())
+    log_chunk(now, seal_first_draft(now, clock_zero_time, key_id));
+}
+
+LoggedChunk LateInputStore::seal_first_draft(TimePoint now, TimePoint clock_zero_time,
+                                             std::uint32_t key_id) {
+  const Draft& draft = drafts_.front();
+  const SequenceNumber sequence = std::exchange(next_sequence_, next_sequence_.get_next());
+  LoggedChunk chunk{.header = {.sequence = sequence,
+                               .predecessor = log_.get_track(track_id_).get_published_sequence(),
+                               .origin_time = now - clock_zero_time,
+                               .key_id = key_id,
+                               .track_id = track_id_,
+                               .format = format_,
+                               .media_time = draft.media_time},
+                    .wall_time = config_.get_wall_time(now)};
+  next_offsets_.erase(next_offsets_.begin(), next_offsets_.lower_bound(draft.anchor));
+  std::uint64_t& offset = next_offsets_[draft.anchor];
+  const LatePreamble preamble = encode_late_preamble(draft.anchor, offset);
+  offset += draft.size;
+  Bytes payload;
+  payload.reserve(draft.size);
+  for (const InputSlice& slice : draft.slices) append_bytes(payload, slice.bytes);
+  chunk.sealed_chunk = seal_chunk(
+      chunk.header, preamble, payload, config_.keys->derive_content_key(track_id_, key_id),
+      derive_signing_key(config_.keys->get_chunk_generation(key_id).signing_seed.value()));
+  return chunk;
+}
+
+void LateInputStore::log_chunk(TimePoint now, LoggedChunk chunk) {
+  TrackLog& log = log_.open_track(track_id_);
+  const SequenceNumber sequence = chunk.header.sequence;
+  log.add_chunk(now, std::move(chunk));
+  log.observe_publication(sequence);  // No viewer receives the chunk, so it needs no commit.
 }
 
 std::vector<ChainLink> LateInputStore::list_chunks_after(SequenceNumber anchor) const {

@@ -23,6 +23,8 @@ class LateInputStore {
   void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const TrackInput& input);
   // Stores the queued input at a rate that does not delay commits. Call it several times a second.
   void store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
+  // Logs all queued input at once, for this origin alone.
+  void flush_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
   // The stored chunks of any term with this anchor, newest first. None for a CMAF track, whose
   // records have offsets, so that a reader ignores repeated ones.
   [[nodiscard]] std::vector<ChainLink> list_chunks_after(SequenceNumber anchor) const;
@@ -40,6 +42,9 @@ class LateInputStore {
     std::uint64_t end_offset = 0;
   };
 
+  [[nodiscard]] LoggedChunk seal_first_draft(TimePoint now, TimePoint clock_zero_time,
+                                             std::uint32_t key_id);
+  void log_chunk(TimePoint now, LoggedChunk chunk);
   void fill_gap(TimePoint now, const std::vector<ChainLink>& earlier_chain,
                 const std::vector<ChainLink>& later_chain, const TrackInput& input);
   [[nodiscard]] std::optional<LateContent> open_stored_chunk(const LoggedChunk& chunk,

@@ -98,6 +98,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void handle_input(TimePoint now, TrackId track_id, InputData input) override {
     now_ = now;
     TrackPublisher& publisher = get_publisher(track_id);
+    if (is_shut_down_) return publisher.add_final_input(now, input);
     if (!rate_limiter_.admit_input(now, publisher.get_input().get_track(), input.bytes.size()))
       return publisher.get_input().discard_input(now, input);
     input.keyframe_pts = input.switch_point;
@@ -113,10 +114,25 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   void shut_down(TimePoint now) override {
+    is_shut_down_ = true;
+    for (auto& [track_id, publisher] : publishers_) publisher.stop_term(now, is_replicated());
+    // The end of the term would abandon the sealed chunks, which the late input follows.
+    if (!is_replicated()) return;
     end_term();
     leadership_.leave_cluster();
     server_.announce_status(now, Audience::origins);
     peers_.close_channels();
+  }
+
+  bool poll_final_write(TimePoint now) override {
+    for (auto& [track_id, publisher] : publishers_) publisher.flush_late_input(now);
+    const bool is_durable = std::ranges::all_of(config_.tracks, [this](const TrackConfig& track) {
+      const TrackLog& log = log_.get_track(get_late_track_id(track.id));
+      return std::ranges::all_of(log.get_chunks(),
+                                 [&](const auto& entry) { return log.is_durable(entry.first); });
+    });
+    if (!is_durable) log_.process_writes(now);
+    return is_durable;
   }
 
   void set_contract(TrackId track_id, const StreamContract& contract) override {
@@ -721,6 +737,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::optional<std::uint32_t> unverified_epoch_;
   bool has_lost_disk_ = false;  // Otherwise, unverified_epoch_ is from another origin.
   bool has_served_edge_ = false;
+  bool is_shut_down_ = false;
   Generation catalog_generation_ = 0;
   std::tuple<OriginRole, std::uint32_t, bool, std::optional<std::uint32_t>> announced_summary_;
   TimePoint now_;

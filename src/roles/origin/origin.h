@@ -78,8 +78,11 @@ class OriginObserver {
 // handle_input: the origin polls its storage and election itself.
 class Origin : public Node {
  public:
-  // These two throw std::invalid_argument for a track that is not configured.
+  // This function and set_contract throw std::invalid_argument for a track that is not configured.
   virtual void handle_input(TimePoint now, TrackId track_id, InputData input) = 0;
+  // After shut_down, a driver passes its remaining input to handle_input, and then polls this
+  // function. It returns true once the input that no viewer has received is durable as late input.
+  [[nodiscard]] virtual bool poll_final_write(TimePoint now) = 0;
   virtual void set_contract(TrackId track_id, const StreamContract& contract) = 0;
   // As OriginClient::replace_origins. `origins` omits this one.
   virtual void replace_origins(const std::vector<Address>& origins) = 0;

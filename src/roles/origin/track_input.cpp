@@ -69,7 +69,8 @@ bool TrackInput::can_continue_chain(TimePoint now, const std::vector<ChainLink>&
 UnpublishedInput TrackInput::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
                                             std::optional<TimePoint> origin_time) {
   if (objects_) return {.is_contiguous = objects_->continue_chain(now, chain)};
-  return history_.continue_chain(now, {config_, chain, origin_time}, is_continuous(now));
+  return history_.continue_chain(
+      now, {config_, chain, origin_time, history_.get_input_lag(origin_time)}, is_continuous(now));
 }
 
 void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "policy/capacity.h"
+#include "wire/coding/object_record.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -58,14 +59,18 @@ void TrackPublisher::handle_continuation(bool is_contiguous) {
   term_->chunker.set_contiguous(is_contiguous);
 }
 
-// A term that cannot commit must not add to the load of a slow or full disk.
-void TrackPublisher::store_late_input(TimePoint now) {
-  if (!term_) return;
+const IndexRecord* TrackPublisher::find_committed_span() const {
   const IndexRecord* span = services_.chunk_log.get_index_log()
                                 .get_index()
                                 .get_chain(input_.get_track().id)
                                 .find_newest_record();
-  if (span == nullptr || span->first_sequence < term_->first_sequence) return;
+  return term_ && span != nullptr && span->first_sequence >= term_->first_sequence ? span : nullptr;
+}
+
+// A term that cannot commit must not add to the load of a slow or full disk.
+void TrackPublisher::store_late_input(TimePoint now) {
+  const IndexRecord* span = find_committed_span();
+  if (span == nullptr) return;
   // Without input, the span is all that the term commits.
   if (services_.log.get_published_sequence() < term_->first_sequence && input_.has_input(now))
     return;
@@ -190,6 +195,42 @@ void TrackPublisher::end_term() {
   if (term_) services_.log.observe_epoch_end(term_->first_sequence.get_epoch());
   term_.reset();
   input_.end_term();
+}
+
+void TrackPublisher::stop_term(TimePoint now, bool has_successor) {
+  now_ = now;
+  const IndexRecord* span = find_committed_span();
+  if (span == nullptr) return;
+  const std::uint32_t key_id = span->key_id;
+  std::optional<SequenceNumber> anchor;
+  if (!has_successor) {
+    // Viewers would log a skip for a chunk that is sealed but not sent.
+    term_->chunker.add_input(now, {.is_discontinuity = true}, [&](const ChunkDraft& draft) {
+      const SharedRun run =
+          share_input(now, {.bytes = draft.payload, .media_time = draft.media_time});
+      for (ByteView bytes = run->data.bytes; !bytes.empty();) {
+        const ByteView start = bytes;
+        if (draft.format != TrackFormat::cmaf || !read_object_record(bytes)) bytes = {};
+        term_->late_input.add_input(now, term_->predecessor,
+                                    {run, start.first(start.size() - bytes.size())});
+      }
+    });
+    input_.get_shaper().discard_queue();
+    anchor = term_->predecessor;
+  }
+  stopped_term_.emplace(
+      StoppedTerm{std::move(term_->late_input), term_->clock_zero_time, key_id, anchor});
+}
+
+void TrackPublisher::add_final_input(TimePoint now, const InputData& input) {
+  if (stopped_term_ && stopped_term_->anchor)
+    stopped_term_->late_input.add_input(now, *stopped_term_->anchor, {share_input(now, input)});
+}
+
+void TrackPublisher::flush_late_input(TimePoint now) {
+  if (stopped_term_)
+    stopped_term_->late_input.flush_chunks(now, stopped_term_->clock_zero_time,
+                                           stopped_term_->key_id);
 }
 
 void TrackPublisher::update_span() {

@@ -39,6 +39,12 @@ class TrackPublisher final : private InputListener {
   // Seals the input that arrived since the inherited chunks. `renditions` are all of one stream.
   static void replay_inputs(TimePoint now, const std::vector<TrackPublisher*>& renditions);
   void end_term();
+  // Keeps the term's late input for flush_late_input, and must be followed by no other call but
+  // end_term and the next two. Unless `has_successor`, all unsealed input becomes late.
+  void stop_term(TimePoint now, bool has_successor);
+  // Has no effect if there is a successor.
+  void add_final_input(TimePoint now, const InputData& input);
+  void flush_late_input(TimePoint now);
   // Sends the committed chunks and index records to the edges, and returns the chunks.
   std::vector<const LoggedChunk*> publish_chunks(TimePoint now);
   // Another origin has published `sequence`.
@@ -79,10 +85,18 @@ class TrackPublisher final : private InputListener {
     std::deque<UnpublishedChunk> queue;
     std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
+  struct StoppedTerm {
+    LateInputStore late_input;
+    TimePoint clock_zero_time;
+    std::uint32_t key_id = 0;
+    std::optional<SequenceNumber> anchor;  // Of the final input.
+  };
   void handle_live_input(TimePoint arrival_time, const InputData& input) override;
   void handle_late_input(const InputSlice& input) override;
   void handle_continuation(bool is_contiguous) override;
   void store_late_input(TimePoint now);
+  // The newest committed span, if it is this term's.
+  [[nodiscard]] const IndexRecord* find_committed_span() const;
   [[nodiscard]] UnpublishedInput find_unpublished_input();
   [[nodiscard]] TimePoint get_chunker_timeout() const;
   // The next chunk follows term_->predecessor.
@@ -98,6 +112,7 @@ class TrackPublisher final : private InputListener {
   ChunkSealer sealer_;
   Chunker::DraftHandler draft_handler_ = [this](const ChunkDraft& draft) { store_draft(draft); };
   std::optional<Term> term_;
+  std::optional<StoppedTerm> stopped_term_;
   TimePoint now_;
 };
 

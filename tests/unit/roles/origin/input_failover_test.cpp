@@ -10,6 +10,11 @@ namespace {
 // Origin 0 leads first.
 class InputFailoverTest : public testing::Test {
  protected:
+  explicit InputFailoverTest(std::size_t origin_count = 3)
+      : cluster{{.origin_count = origin_count,
+                 .input_rate = Bitrate::from_mbps(1),
+                 .payload_alignment = packable_packet_size}} {}
+
   void SetUp() override {
     cluster.run_for(6300ms);
     ASSERT_EQ(cluster.get_leader_index(), 0U);
@@ -61,7 +66,8 @@ class InputFailoverTest : public testing::Test {
     cluster.stall_duration = duration;
     cluster.schedule_event(duration + 100ms, [this] { cluster.stall_duration = 0us; });
     for (; duration >= 0us; duration -= 1ms) {
-      for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).input_delay = duration;
+      for (std::size_t index = 0; index < cluster.options.origin_count; ++index)
+        cluster.get_host(index).input_delay = duration;
       cluster.run_for(1ms);
     }
   }
@@ -85,9 +91,7 @@ class InputFailoverTest : public testing::Test {
     cluster.start_node(index);
   }
 
-  TestCluster cluster{{.origin_count = 3,
-                       .input_rate = Bitrate::from_mbps(1),
-                       .payload_alignment = packable_packet_size}};
+  TestCluster cluster;
 };
 
 TEST_F(InputFailoverTest, InputOfALongStallIsStoredButNotSent) {
@@ -97,6 +101,42 @@ TEST_F(InputFailoverTest, InputOfALongStallIsStoredButNotSent) {
   EXPECT_EQ(count_failovers(), 0);
   for (const std::size_t index : {0, 1, 2}) expect_stored_input(index);
 }
+
+// The parameters are the number of origins, and the duration of a stall in seconds.
+class ShutdownTest : public testing::WithParamInterface<std::pair<std::size_t, int>>,
+                     public InputFailoverTest {
+ protected:
+  ShutdownTest() : InputFailoverTest{GetParam().first} {}
+};
+
+TEST_P(ShutdownTest, OriginsThatShutDownTogetherStoreTheirInput) {
+  stall_input(std::chrono::seconds{GetParam().second});
+  cluster.run_for(110ms);
+  const std::uint64_t received_size = cluster.get_host(0).next_input_offsets.at({});
+  for (std::size_t index = 0; index < GetParam().first; ++index) {
+    TestHost& host = cluster.get_host(index);
+    TimePoint time = host.get_local_time();
+    host.origin->shut_down(time);
+    while (!host.origin->poll_final_write(time)) time += 1ms;
+    cluster.kill_origin(index, fakes::DiskState::kept);
+  }
+  const RecordedChunk& last_chunk = cluster.sealed_chunks.rbegin()->second;
+  for (std::size_t index = 0; index < GetParam().first; ++index) {
+    cluster.get_host(index).receives_input = false;
+    cluster.start_node(index);
+  }
+  cluster.run_for(25s);
+  const LateInput late_input = read_late_input(0);
+  std::uint64_t stored_size = cluster.sealed_chunks.begin()->second.input_offset;
+  for (const auto& [sequence, chunk] : cluster.sealed_chunks)
+    stored_size += chunk.payload.size() + late_input.copy_gap(sequence, std::nullopt).size();
+  // Of three origins, the leader leaves its unsealed live input to a successor.
+  EXPECT_GE(stored_size, GetParam().first == 1 ? received_size : last_chunk.input_offset);
+}
+
+INSTANTIATE_TEST_SUITE_P(Origins, ShutdownTest,
+                         testing::Values(std::pair{1, 0}, std::pair{1, 4}, std::pair{1, 30},
+                                         std::pair{3, 4}));
 
 TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChunks) {
   stall_input(3s);
@@ -322,6 +362,32 @@ TEST_F(InputFailoverTest, StandbyWithOtherTimestampsForTheSameFramesRepeatsNothi
   EXPECT_TRUE(std::ranges::is_sorted(chunks, {}, &RecordedChunk::input_offset));
   EXPECT_LT(cluster.get_longest_gap(), 1s);
 }
+
+// The parameters are the stall's duration in seconds, and the offset of the standbys' timestamps.
+class StalledStandbyTest : public InputFailoverTest,
+                           public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(StalledStandbyTest, SuccessorDoesNotRepeatTheInputOfItsStall) {
+  const std::chrono::seconds stall_duration{std::get<0>(GetParam())};
+  for (const std::size_t index : {1, 2}) {
+    cluster.get_host(index).modify_input = [](InputData& input) {
+      input.media_time = input.media_time.value() + std::chrono::seconds{std::get<1>(GetParam())};
+    };
+  }
+  cluster.run_for(10s);
+  cluster.stall_duration = stall_duration;
+  for (Duration delay = stall_duration; delay >= 0us; delay -= 1ms) {
+    for (const std::size_t index : {1, 2}) cluster.get_host(index).input_delay = delay;
+    if (delay == 1s) cluster.kill_origin(0, fakes::DiskState::kept);
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(count_failovers(), 1);
+  EXPECT_EQ(count_discontinuities(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stalls, StalledStandbyTest,
+                         testing::Combine(testing::Values(7, 20), testing::Values(0, -100)));
 
 TEST_F(InputFailoverTest, LeaderWithDamagedInputIsReplacedOnceWithoutLoss) {
   damage_input(0, 3);
