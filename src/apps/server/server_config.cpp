@@ -118,20 +118,21 @@ std::size_t read_send_thread_count(const config_file::ConfigTable& table,
 
 // An overloaded server first sheds viewers' key exchanges, then hellos, which fog nodes send
 // too, and never the messages of open channels, such as heartbeats.
-Duration get_backlog_tolerance(ByteView datagram) {
+posix::SheddingRule get_backlog_tolerance(ByteView datagram) {
+  const std::optional<HandshakeKind> kind = find_handshake_kind(datagram);
   if (has_packet_type(datagram, PacketType::hello) ||
       has_packet_type(datagram, PacketType::site_probe) ||
       has_packet_type(datagram, PacketType::index_query)) {
-    return 30ms;
+    return {30ms, kind};
   }
+  if (kind) return {10ms, kind};
   // Dropping a browser's later flights would waste the work that its hello has cost.
   const std::optional<webrtc::DtlsRecord> record =
       static_cast<webrtc::RecordType>(datagram[0]) == webrtc::RecordType::handshake
           ? webrtc::take_record(datagram)
           : std::nullopt;
-  const bool is_new_viewer = record ? webrtc::parse_hello_fragment(*record).has_value()
-                                    : channel_packet::is_viewer_connect(datagram);
-  return is_new_viewer ? 10ms : Duration::max();
+  if (record && webrtc::parse_hello_fragment(*record)) return {10ms, HandshakeKind::browser_hello};
+  return {};
 }
 
 std::shared_ptr<LoginKeys> read_login_keys(const config_file::ConfigTable& table,

@@ -4,14 +4,19 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "base/bytes.h"
-#include "base/units.h"
+#include "base/handshake_quota.h"
 
 namespace fogrelay::posix {
 
-// Returns how long a backlog may last before `datagram` is dropped.
-using BacklogTolerance = std::function<Duration(ByteView datagram)>;
+struct SheddingRule {
+  Duration max_backlog_duration = Duration::max();  // After it, the datagram is dropped,
+  std::optional<HandshakeKind> handshake_kind;      // unless it fits the quota of this kind.
+};
+
+using BacklogTolerance = std::function<SheddingRule(ByteView datagram)>;
 
 class InputShedder {
  public:
@@ -25,8 +30,10 @@ class InputShedder {
   }
   // Returns true, and counts the datagram, if the caller must drop it.
   [[nodiscard]] bool try_shed_datagram(TimePoint now, ByteView datagram) {
+    if (now <= backlog_time_ || !get_tolerance_) return false;
+    const auto [max_duration, kind] = get_tolerance_(datagram);
     const bool is_shed =
-        now > backlog_time_ && get_tolerance_ && now - backlog_time_ > get_tolerance_(datagram);
+        now - backlog_time_ > max_duration && !(kind && quota_.try_accept_handshake(now, *kind));
     shed_count_ += is_shed ? 1 : 0;
     return is_shed;
   }
@@ -37,6 +44,7 @@ class InputShedder {
 
  private:
   BacklogTolerance get_tolerance_;
+  HandshakeQuota quota_;
   TimePoint backlog_time_ = infinite_future;
   std::uint64_t shed_count_ = 0;
 };

@@ -34,6 +34,7 @@ constexpr Duration max_paced_interval = 800ms;
 constexpr Duration switch_report_delay = 1s;
 constexpr Duration arrival_report_delay = 300ms;  // An update is often due within it anyway.
 constexpr Duration idle_close_timeout = 5s;       // Before the edge would time the channel out.
+constexpr Duration idle_handshake_timeout = 500ms;
 // A scheduler's handshake and answer, a subscription, and the first stripe.
 constexpr std::int64_t fog_search_round_trip_count = 4;
 constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
@@ -400,8 +401,9 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
     probe_edge(now, edge);
   // Failed edges that rank above the home edge are polled, so that the player can return.
   const bool needs_supply = is_home || edge.has_shortfall;
-  if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
-      !edge.is_awaiting_status) {
+  const bool is_needed = has_changed || needs_supply || mask != 0 || index < usable_index;
+  if (!is_needed) cancel_idle_handshake(now, edge);
+  if (!is_needed && !edge.is_awaiting_status) {
     if (!needs_standby(now, index)) return close_if_idle(now, edge);
     if (now - edge.get_request_time() > standby_renewal_interval) probe_edge(now, edge);
     return;
@@ -423,7 +425,7 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   edge.is_home = is_home;
   edge.requested_mask = mask;
   edge.is_urgent = planner_.is_urgent();
-  edge.use_time = now;
+  if (is_needed || edge.is_established()) edge.use_time = now;
   send_update(now, edge);
 }
 
@@ -563,9 +565,28 @@ TimePoint EdgeClient::get_paced_time(TimePoint now, const EdgeConnection& edge) 
 }
 
 bool EdgeClient::needs_standby(TimePoint now, std::size_t index) const {
-  const bool may_connect = now >= standby_start_time_ && !edges_.get_current().is_busy(now);
+  // A player that has lost sources is about to need the channel.
+  const bool may_connect = (now >= standby_start_time_ && !edges_.get_current().is_busy(now)) ||
+                           step_down_sequence_.is_set();
   return now < standby_end_time_ && (may_connect || edges_[index].is_established()) &&
          index == edges_.find_second_edge(now);
+}
+
+// In a fault, all players start handshakes with further edges, which would keep those busy for long
+// after it.
+void EdgeClient::cancel_idle_handshake(TimePoint now, EdgeConnection& edge) {
+  if (!edge.is_awaiting_status || edge.is_established() ||
+      now - edge.use_time < idle_handshake_timeout) {
+    return;
+  }
+  const auto is_working = [&](const EdgeConnection& other) {
+    return other.is_established() && other.is_usable(now);
+  };
+  if (!is_working(edges_.get_current()) || !is_working(edges_[edges_.find_second_edge(now)]))
+    return;
+  edge.close_channel();
+  edge.forget_requests();
+  edge.is_awaiting_status = false;
 }
 
 void EdgeClient::close_if_idle(TimePoint now, EdgeConnection& edge) {

@@ -105,6 +105,7 @@ class EdgeClient {
     return std::max(lease_.get_admission_time(), track_time_);
   }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_.get_catalog(); }
+  [[nodiscard]] std::size_t count_sites() const { return sites_.get_cluster().sites.size(); }
   [[nodiscard]] Timeline& get_timeline() const { return timeline_; }
   [[nodiscard]] EdgeSet& get_edges() const { return edges_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
@@ -140,6 +141,8 @@ class EdgeClient {
   [[nodiscard]] TimePoint get_paced_time(TimePoint now, const EdgeConnection& edge) const;
   // True if the channel to edges_[index] should be open in case the player needs a second edge.
   [[nodiscard]] bool needs_standby(TimePoint now, std::size_t index) const;
+  // Ends the handshake with `edge` if nothing has used it lately, and two other edges answer.
+  void cancel_idle_handshake(TimePoint now, EdgeConnection& edge);
   void close_if_idle(TimePoint now, EdgeConnection& edge);
   // With `is_last_offer`, the edge gets the counts that no edge has accepted.
   void leave_edge(TimePoint now, EdgeConnection& edge, bool is_last_offer = false);

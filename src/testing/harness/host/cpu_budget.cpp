@@ -68,6 +68,7 @@ double get_site_share(Role role, double core_count) {
 CpuBudget::CpuBudget(Role role, double core_count)
     : costs_(get_server_costs(role)),
       site_share_(get_site_share(role, core_count)),
+      handshake_quota_(site_share_),
       role_thread_{site_share_ * (1 - costs_.fixed_role_thread_fraction)},
       all_cores_{core_count - site_share_ * (costs_.fixed_role_thread_fraction +
                                              costs_.fixed_other_core_count)} {}
@@ -83,8 +84,7 @@ bool CpuBudget::charge_receive(TimePoint now, const Address& source, ByteView da
       connection_ids_.contains(read_identifier(datagram))) {
     return true;
   }
-  const bool is_new_viewer =
-      is_viewer_connect(datagram) && !is_lease_key_id(datagram.subspan(lease_key_id_offset));
+  const bool is_new_viewer = find_handshake_kind(datagram) == HandshakeKind::join_connect;
   const CpuCost& cost = is_new_viewer ? costs_.channel_handshake : costs_.admitted_handshake;
   if (!try_charge_handshake(now, cost, is_server)) return false;
   connection_ids_.insert(read_identifier(datagram));
@@ -102,10 +102,11 @@ bool CpuBudget::try_charge_handshake(TimePoint now, const CpuCost& cost, bool is
 bool CpuBudget::try_shed_datagram(TimePoint now, const Address& source, ByteView datagram,
                                   Duration queue_delay, const Node& role) {
   if (!costs_.has_input_shards || queue_delay <= max_handshake_queue_delay) return false;
-  const bool is_handshake = is_webrtc_packet(source, datagram)
-                                ? has_webrtc_step(source, datagram, WebRtcStep::hello)
-                                : has_packet_type(datagram, PacketType::hello) ||
-                                      channel_packet::is_viewer_connect(datagram);
+  const std::optional<HandshakeKind> kind = has_webrtc_step(source, datagram, WebRtcStep::hello)
+                                                ? HandshakeKind::browser_hello
+                                                : find_handshake_kind(datagram);
+  if (kind && handshake_quota_.try_accept_handshake(now, *kind)) return false;
+  const bool is_handshake = kind.has_value();
   const auto* decoder = dynamic_cast<const InputDecoder*>(&role);
   if (Bytes output;
       !is_handshake && (queue_delay <= max_sheddable_queue_delay || decoder == nullptr ||

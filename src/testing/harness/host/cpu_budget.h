@@ -4,6 +4,7 @@
 
 #include <unordered_set>
 
+#include "base/handshake_quota.h"
 #include "base/node.h"
 #include "base/role.h"
 
@@ -84,6 +85,7 @@ class CpuBudget {
 
   const ServerCosts& costs_;
   double site_share_;
+  HandshakeQuota handshake_quota_;
   Resource role_thread_;
   Resource all_cores_;
   double background_backlog_us_ = 0;

@@ -121,7 +121,7 @@ TEST(EventLoopTest, ShedsOnlyTheSheddableDatagramsOfABacklog) {
   const Bytes costly{0};
   const Bytes vital{1};
   EventLoop loop{{.get_backlog_tolerance = [&](ByteView datagram) {
-    return datagram[0] == costly[0] ? 1ms : Duration::max();
+    return datagram[0] == costly[0] ? SheddingRule{1ms} : SheddingRule{};
   }}};
   std::vector<Bytes> datagrams;
   while (datagrams.size() < 200) datagrams.insert(datagrams.end(), {costly, vital});
@@ -133,6 +133,26 @@ TEST(EventLoopTest, ShedsOnlyTheSheddableDatagramsOfABacklog) {
   };
   loop.run_node(node);
   EXPECT_EQ(std::ranges::count(node.datagrams, costly), 16);  // Those of the first read.
+}
+
+TEST(InputShedderTest, FloodOfAdmittedViewersHandshakesDisplacesNoJoin) {
+  InputShedder shedder{[](ByteView datagram) {
+    return SheddingRule{10ms, static_cast<HandshakeKind>(datagram[0])};
+  }};
+  const auto count_accepted = [&](TimePoint now, HandshakeKind kind) {
+    return shedder.try_shed_datagram(now, Bytes{static_cast<std::uint8_t>(kind)}) ? 0 : 1;
+  };
+  shedder.record_read(TimePoint{}, /*has_backlog=*/true);
+  int admitted_count = 0;
+  int join_count = 0;
+  for (int index = 0; index < 50'000; ++index) {
+    const TimePoint now{1s + index * 20us};
+    admitted_count += count_accepted(now, HandshakeKind::admitted_connect);
+    if (index % 500 == 0) join_count += count_accepted(now, HandshakeKind::join_connect);
+  }
+  EXPECT_EQ(join_count, 100);
+  EXPECT_GT(admitted_count, 300);
+  EXPECT_LT(admitted_count, 500);
 }
 
 TEST(EventLoopTest, DefersADatagramToANearTimeoutAndPassesItsArrivalTime) {

@@ -30,6 +30,29 @@ TEST(SecondEdgeTest, PlayerReplacesDeadStandbyEdgesWhileItsHomeEdgeAnswers) {
   }
 }
 
+TEST(SecondEdgeTest, PlayerEndsAnUnusedHandshakeOnceTwoEdgesAnswer) {
+  SmallCluster cluster({}, 50, 0, 4, true, {make_track(7, 1000)});
+  TestNode& player = cluster.add_player();
+  cluster.run_for(3s);
+  std::vector<TestNode*> edges = cluster.get_edges();
+  const auto home =
+      std::ranges::find(edges, *player.direct_request_edges.begin(), &TestNode::address);
+  std::iter_swap(edges.begin(), home);
+  int dropped_count = 0;
+  for (TestNode* edge : edges) {
+    edge->filter_datagram = [&](const Address& source, const Bytes& /*datagram*/) {
+      dropped_count += source.ip == player.address.ip ? 1 : 0;
+      return source.ip != player.address.ip;
+    };
+  }
+  cluster.run_for(3s);
+  edges[0]->filter_datagram = edges[1]->filter_datagram = nullptr;
+  cluster.run_for(8s);
+  dropped_count = 0;
+  cluster.run_for(4s);
+  EXPECT_EQ(dropped_count, 0);
+}
+
 TEST(SecondEdgeTest, NewHomeFindsTheOnlyRemainingSiteOfItsList) {
   for (std::size_t survivor_index = 0; survivor_index < 9; ++survivor_index) {
     SmallCluster cluster({}, 50, 0, 9, true, {make_track(7, 1000)});
