@@ -25,7 +25,6 @@ constexpr Duration burst_probe_interval = 800ms;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
 constexpr Duration short_queue_lifetime = 2s;
 constexpr double min_full_utilization = 0.85;
-constexpr Duration pause_threshold = 3 * maintenance_interval;
 constexpr Duration edge_timeout = 10s;  // Of BoxState::no_edge.
 constexpr Duration stale_input_duration = 30ms;
 
@@ -125,8 +124,10 @@ class FogNodeImpl final : public FogNode {
   void handle_resume(TimePoint now, Duration pause_duration) override {
     estimator_.record_pause(now);
     identity_.record_pause(now);
-    // Stripes that queued up during a freeze have been repaired elsewhere.
-    if (pause_duration > pause_threshold) fresh_input_time_ = now + stale_input_duration;
+    // After a shorter freeze, the queued stripes are an ordinary backlog. If many nodes were
+    // frozen, no edge has replaced them.
+    if (pause_duration > get_discard_backlog(config_.cluster->settings))
+      fresh_input_time_ = now + stale_input_duration;
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
