@@ -74,6 +74,24 @@ def list_large_cut_runs(seed: int, fraction: float) -> list[Run]:
     return runs
 
 
+def create_regional_cut(seed: int, viewer_count: int, site_count: int, offset_s: float) -> Scenario:
+    """A cut of 20%, `offset_s` after a keyframe. From five sites on, it takes a whole site."""
+    scenario = create_kickoff(seed, viewer_count, site_count, duration_s=33)
+    scenario["stream"]["peak_ratio"] = 1
+    for group in scenario["players"]:
+        group.update(join_start_s=1, join_duration_s=20)
+    scenario["events"] = [scenario["events"][-1] | {"at_s": 26 + offset_s, "fraction": 0.2}]
+    return scenario
+
+
+def list_regional_cut_runs(seed: int) -> list[Run]:
+    first_seed = len(CUT_OFFSETS_S) * (seed - 1) + 1
+    return [
+        Run(create_regional_cut(first_seed + index, 1000, 6, offset_s))
+        for index, offset_s in enumerate(CUT_OFFSETS_S)
+    ]
+
+
 def list_stall_runs(seed: int, role: str) -> list[Run]:
     scenario = read_scenario("match-day-real-servers", seed)
     scenario["duration_s"] = 110
@@ -93,6 +111,7 @@ EXPERIMENTS: dict[str, Callable[[int], list[Run]]] = {
     "phases-5": partial(list_large_cut_runs, fraction=0.05),
     "phases-20": partial(list_large_cut_runs, fraction=0.2),
     "phases-35": partial(list_large_cut_runs, fraction=0.35),
+    "regional-20": list_regional_cut_runs,
     "real-servers": lambda seed: [Run(read_scenario("match-day-real-servers", seed), scale=0.25)],
     "fog-stall": partial(list_stall_runs, role="fog"),
     "edge-stall": partial(list_stall_runs, role="edge"),

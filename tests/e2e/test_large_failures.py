@@ -3,7 +3,10 @@
 from statistics import mean
 
 import pytest
+from match_day_figures import count_violations
+from match_day_scenarios import create_regional_cut
 from open_bugs import OpenBugError
+from random_scenarios import format_scenario
 from test_bench import run_bench
 
 SCENARIO = """name = "large-failure"
@@ -99,6 +102,17 @@ def test_viewers_do_not_skip_if_their_site_loses_most_nodes_after_a_keyframe(tmp
     assert report["gap_ms"]["p99"] <= 2000
     if report["skip_free_fraction"] < 0.98:
         raise OpenBugError(report["skip_free_fraction"])
+
+
+@pytest.mark.slow
+def test_regional_cut_causes_few_skips(tmp_path):
+    path = tmp_path / "scenario.toml"
+    scenario = create_regional_cut(seed=3, viewer_count=1000, site_count=6, offset_s=0.8)
+    path.write_text(format_scenario(scenario))
+    report = run_bench(tmp_path, path, "--mode", "sim", "--threads", 4)[1]
+    assert report["players"]["admitted"] > 950
+    assert report["skip_free_fraction"] >= 0.96
+    assert not count_violations(report).keys() & {"direct_stripe_stopped", "window_p99_over_3_s"}
 
 
 def test_low_delay_setting_lowers_the_delay_and_survives_throttled_nodes(tmp_path):

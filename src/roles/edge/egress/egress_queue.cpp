@@ -258,12 +258,13 @@ bool EgressQueue::start_destination() {
 
 // The oldest chunk goes first, and catch-up last. Repairs cannot overtake a direct stripe that is
 // about to expire, so they cannot stop a grant. An edge that lacks CPU time sends all direct
-// stripes first, because they share send calls.
+// stripes first, because they share send calls. The lowest rendition precedes the others, because
+// its players cannot step down, and it completes several times as many chunks for each byte.
 std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
   const TimePoint expiring_time = now - get_discard_backlog(settings_);
   std::optional<JobChoice> choice;
   const Delivery first_deferred = lacks_cpu_time() ? Delivery::repair : Delivery::catch_up;
-  std::tuple<bool, Delivery, TimePoint> best_rank;
+  std::tuple<bool, Delivery, bool, TimePoint> best_rank;
   for (auto& [track_id, queue] : queues_) {
     for (const Delivery delivery : {Delivery::repair, Delivery::direct, Delivery::catch_up}) {
       const std::optional<TimePoint> origin_time = queue.find_origin_time(delivery);
@@ -272,7 +273,8 @@ std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
       const bool is_expiring = *origin_time == infinite_past ||
                                (delivery == Delivery::direct && *origin_time < expiring_time);
       const bool is_deferred = !is_expiring && delivery >= first_deferred;
-      const std::tuple rank{!is_expiring, is_deferred ? delivery : Delivery::direct, *origin_time};
+      const std::tuple rank{!is_expiring, is_deferred ? delivery : Delivery::direct,
+                            !is_expiring && !queue.track.is_lowest_of_ladder(), *origin_time};
       if (choice && rank >= best_rank) continue;
       choice = {&queue, delivery, is_expiring};
       best_rank = rank;
@@ -360,8 +362,14 @@ bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
     if (other.is_held || &other == &job)
       due_jobs.emplace_back(&other, queue.track.store.find_chunk(other_key.sequence));
   }
+  // In a backlog, only later chunks release held stripes, and those of a low rendition are far
+  // apart.
+  const std::int64_t max_held_count =
+      max_hold_duration / std::max<Duration>(1us, queue.track.meter.get_chunk_interval());
   const std::uint32_t chunk_count =
-      job.hold_time || key.is_paced ? 1 : coalescing_.get_chunk_count();
+      job.hold_time || key.is_paced
+          ? 1
+          : std::min(coalescing_.get_chunk_count(), static_cast<std::uint32_t>(1 + max_held_count));
   while (job.next_peer < job.masks.size()) {
     const PeerIndex end_peer = std::min<PeerIndex>(job.next_peer + scan_size, job.masks.size());
     const DuePeers peers =

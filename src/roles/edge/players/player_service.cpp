@@ -416,8 +416,12 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
   sessions_.update_reservations(now, peer);
   const StripeMask mask = update.direct_mask & all_data_stripes_mask;
-  if (count_stripes(mask) > count_stripes(session.direct_mask) &&
-      switcher_.has_offered_step_down(now, peer, update.step_down_sequence)) {
+  const bool is_increase = count_stripes(mask) > count_stripes(session.direct_mask);
+  if (is_increase && update.step_down_sequence.is_set() && !update.is_optional &&
+      context_.surge.is_loss_excessive(now, count_missing_stripes(update.fog_stripe_count))) {
+    switcher_.offer_step_down(now, peer);
+  }
+  if (is_increase && switcher_.has_offered_step_down(now, peer, update.step_down_sequence)) {
     session.refusal_end_time = now + surge_refusal_duration;
   } else {
     allocator_.request_stripes(now, peer, mask, demand);

@@ -8,11 +8,16 @@ namespace {
 constexpr Duration repair_refusal_duration = 150ms;
 constexpr double audit_cost = 2;  // In stripes of the player's repair budget.
 
-bool has_queue_room(const EdgeContext& context, const EdgeSession& session, StripeMask mask) {
+bool has_queue_room(const EdgeContext& context, const EdgeSession& session, const EdgeTrack& track,
+                    StripeMask mask) {
   if (context.queue.get_cpu_shortage().refuses_repairs()) return false;
   const bool is_small = count_stripes(mask & ~session.direct_mask) <= small_repair_count;
+  // The lowest rendition does not wait for the others.
+  const Duration backlog = track.is_lowest_of_ladder()
+                               ? std::min(context.get_backlog(track), context.get_excess_backlog())
+                               : context.get_excess_backlog();
   return !AdmissionPolicy{context.settings}.is_shed(
-      is_small ? Demand::small_repair : Demand::large_repair, context.get_excess_backlog());
+      is_small ? Demand::small_repair : Demand::large_repair, backlog);
 }
 
 // In stripes. An overdraft is repaid, so it does not raise the player's long-term rate.
@@ -101,7 +106,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     // Stripes that were queued as catch-up take the priority of the repeated request.
     if (const StripeMask repeated_mask = requested_mask & all_data_stripes_mask & ~mask;
         repeated_mask != 0 && !request.is_catch_up &&
-        has_queue_room(context, session, requested_mask)) {
+        has_queue_room(context, session, *track, requested_mask)) {
       context.queue.add_stripes(peer, {track->id, sequence}, repeated_mask, Delivery::repair);
     }
     if (mask == 0) continue;
@@ -110,7 +115,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     const std::uint32_t stripe_count = count_stripes(mask);
     const bool is_in_time = can_arrive_in_time(context, chunk, now, request.downlink_delay);
     const bool is_allowed = is_in_time && !sessions.is_throttled(now, session) &&
-                            has_queue_room(context, session, mask) &&
+                            has_queue_room(context, session, *track, mask) &&
                             get_repair_budget(session, now) >= stripe_count;
     if (is_allowed) session.repair_bucket.consume_tokens(now, stripe_count);
     if (is_allowed && (request.is_catch_up ||
@@ -124,7 +129,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       // A player that exceeds its own budget has lost more than a working line does.
       const bool is_downlink_at_fault =
           !is_in_time || get_repair_budget(session, now) < stripe_count;
-      (is_downlink_at_fault && has_queue_room(context, session, mask)
+      (is_downlink_at_fault && has_queue_room(context, session, *track, mask)
            ? session.downlink_refusal_time
            : session.capacity_refusal_time) = now;
     }

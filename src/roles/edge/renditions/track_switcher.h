@@ -48,6 +48,8 @@ class TrackSwitcher {
   // player the lowest rendition at each recent keyframe, and with that refuses further direct
   // stripes. A player keeps these offers, and takes one once it lacks stripes.
   void offer_step_downs(TimePoint now);
+  // The same for `peer` alone, also while the edge does not lack capacity.
+  void offer_step_down(TimePoint now, PeerIndex peer);
   // True if offer_step_downs has named a keyframe from `sequence` on, which must be set, and its
   // refusal is in force.
   [[nodiscard]] bool has_offered_step_down(TimePoint now, PeerIndex peer,
@@ -90,6 +92,10 @@ class TrackSwitcher {
   // that chunk, and otherwise infinite_past.
   [[nodiscard]] TimePoint get_missing_end_time(TimePoint now, const EdgeTrack& track);
   // Does nothing unless the target has a recent keyframe.
+  [[nodiscard]] std::vector<SwitchPosition> list_step_down_positions(TimePoint now,
+                                                                     const EdgeTrack& track) const;
+  void send_step_down_offers(TimePoint now, PeerIndex peer,
+                             std::span<const SwitchPosition> positions);
   void send_pending_offer(TimePoint now, PeerIndex peer, const PendingOffer& offer);
   [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target,
                                                      double edge_share) const;

@@ -32,6 +32,10 @@ struct EdgeTrack {
     return stream != nullptr && !stream->renditions.empty();
   }
 
+  [[nodiscard]] bool is_lowest_of_ladder() const {
+    return has_live_stream() && stream->renditions.size() > 1 && stream->renditions.back() == this;
+  }
+
   TrackId id;
   // These three are from the last catalog that named the track. `stream` is null before that.
   const EdgeStream* stream = nullptr;

@@ -1,5 +1,5 @@
 // Decides for how long a player holds a keyframe in case its sources fail. A played keyframe
-// commits the player to its whole interval. See journal/step-down-on-refusal.md.
+// commits the player to its whole interval. See journal/regional-cut.md.
 #pragma once
 
 #include "base/units.h"
@@ -20,8 +20,9 @@ class KeyframeGuard {
 
   // Call for each EdgeStatus::should_hold_keyframes of the home edge.
   void handle_hold_request(TimePoint now);
-  // Ends the hold of `keyframe` once it has reached its maximum age.
-  void update_hold(const HeldKeyframe& keyframe);
+  // Ends the hold of `keyframe` once it has reached its maximum age, which depends on the cluster's
+  // `site_count`.
+  void update_hold(const HeldKeyframe& keyframe, std::size_t site_count);
   void change_track() { first_sequence_ = {}; }
 
   [[nodiscard]] bool is_requested(TimePoint now) const { return now < end_time_; }

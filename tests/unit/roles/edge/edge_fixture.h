@@ -47,4 +47,21 @@ inline void open_viewer_channel(TimePoint now, EdgeContext& context, RecordingNe
   }
 }
 
+// Starts the stream "main". Each rendition has its rate in Mbps, and the highest is first.
+inline void add_ladder(TimePoint now, EdgeContext& context,
+                       const std::vector<std::pair<TrackId, double>>& renditions) {
+  Catalog catalog{.streams = {{"main", {}}}};
+  for (const auto& [id, mbps] : renditions) {
+    const Bitrate rate = Bitrate::from_mbps(mbps);
+    catalog.streams[0].renditions.push_back({.id = id, .mean_rate = rate});
+    ChunkHeader header{.sequence = SequenceNumber::from_parts(1, 5), .declared_mean_rate = rate};
+    header.switch_point = 1;
+    EdgeTrack& track = context.tracks.add_track(id);
+    track.meter.add_chunk(header, 25'000);
+    track.switch_points.add_chunk(header, now);
+    context.ledger.set_stripe_rate(id, track.meter.get_planning_cost().rate);
+  }
+  context.tracks.update_streams(now, catalog);
+}
+
 }  // namespace fogrelay::edge

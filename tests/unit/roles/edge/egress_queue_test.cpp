@@ -144,6 +144,43 @@ TEST_F(EgressQueueTest, IgnoresARepairOfAHeldStripeAndCancelsItWithItsPeer) {
   EXPECT_EQ(queue.get_backlog_count({}), 0);
 }
 
+TEST_F(EgressQueueTest, HoldsTheStripesOfALowRenditionForOneChunkAtMost) {
+  start_shortage();
+  run_edge(500ms, /*has_stream=*/false);
+  ASSERT_GT(queue.get_coalesced_count(), 2);
+  StreamMeter& meter = context.tracks.add_track({}).meter;
+  meter.add_chunk({.sequence = sequence, .declared_mean_rate = Bitrate::from_mbps(0.5)}, 200);
+  ASSERT_GT(meter.get_chunk_interval(), 200ms);
+  add_chunk();
+  const SequenceNumber first_sequence = sequence;
+  add_chunk();
+  for (; queue.get_next_timeout() != infinite_future; now += 100us) {
+    context.paced_network.advance_time(now);
+    queue.send_stripes(now);
+  }
+  for (PeerIndex peer = 0; peer < player_count; ++peer)
+    ASSERT_EQ(queue.get_queued_mask(peer, {{}, first_sequence}), 0) << "peer " << peer;
+}
+
+TEST_F(EgressQueueTest, LowestRenditionPrecedesOlderChunksUnlessTheirGrantsAreAboutToExpire) {
+  const TrackId low_id{1};
+  add_ladder(now, context, {{TrackId{}, 4.0}, {low_id, 0.5}});
+  masks.assign(player_count, all_data_stripes_mask);  // They exceed one burst of the egress limit.
+  const auto is_lowest_sent_first = [&](Duration age) {
+    chunk_time = now - age;
+    add_chunk();
+    context.tracks.add_track(low_id).store.add_chunk({.sequence = sequence}, now, Bytes(200));
+    queue.add_stripes(0, {low_id, sequence}, 0b100, Delivery::repair);
+    context.paced_network.advance_time(now += 10ms);
+    queue.send_stripes(now);
+    const bool is_sent = queue.get_queued_mask(0, {low_id, sequence}) == 0;
+    run_edge(500ms, /*has_stream=*/false);
+    return is_sent;
+  };
+  EXPECT_TRUE(is_lowest_sent_first(1s));
+  EXPECT_FALSE(is_lowest_sent_first(1500ms));
+}
+
 TEST_F(EgressQueueTest, SendsPacedStripesAtOnceAndKeepsHoldingTheOthers) {
   start_shortage();
   run_edge(2 * chunk_interval, /*has_stream=*/false);

@@ -21,18 +21,7 @@ class RenditionPlannerTest : public testing::Test {
   RenditionPlannerTest() {
     context.is_unavailable = false;
     context.index = &index;
-    Catalog catalog{.streams = {{"main", {}}}};
-    for (const auto& [id, mbps] : {std::pair{high_id, 4.0}, {middle_id, 2.4}, {low_id, 0.5}}) {
-      const Bitrate rate = Bitrate::from_mbps(mbps);
-      catalog.streams[0].renditions.push_back({.id = id, .mean_rate = rate});
-      ChunkHeader header{.sequence = SequenceNumber::from_parts(1, 5), .declared_mean_rate = rate};
-      header.switch_point = 1;
-      EdgeTrack& track = context.tracks.add_track(id);
-      track.meter.add_chunk(header, 25'000);
-      track.switch_points.add_chunk(header, now);
-      ledger.set_stripe_rate(id, track.meter.get_planning_cost().rate);
-    }
-    context.tracks.update_streams(now, catalog);
+    add_ladder(now, context, {{high_id, 4.0}, {middle_id, 2.4}, {low_id, 0.5}});
     ledger.set_capacity(context.tracks.get_largest_track().get_stream_rate() * 30);
     ledger.set_conditions(now, {});
     set_fog_supply(220);
@@ -263,6 +252,23 @@ TEST_F(RenditionPlannerTest, SurgeDelaysTheRestorationOfAPlayerWithoutSourcesByA
   EXPECT_EQ(planner.get_report().value_or(AudienceReport{}).blocked_count, 0);
   plan_in_surge(2s);
   EXPECT_EQ(count_switches(low_id, middle_id), 1);
+}
+
+TEST_F(RenditionPlannerTest, StandingBacklogRevokesRaisesOnlyInASurge) {
+  set_track(0, 100, high_id);
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    for (PeerIndex peer = 0; peer < player_count; ++peer) {
+      context.queue.add_stripes(peer, {high_id, SequenceNumber::from_parts(1, index)},
+                                all_data_stripes_mask, Delivery::direct);
+    }
+  }
+  ASSERT_GT(context.get_excess_backlog(), 500ms);
+  plan_switches();
+  EXPECT_EQ(count_switches(high_id, middle_id), 0);
+  context.surge.add_input_delay(1s);
+  context.surge.run_tick(now, {.player_count = player_count});
+  plan_switches();
+  EXPECT_GT(count_switches(high_id, middle_id), 10);
 }
 
 TEST_F(RenditionPlannerTest, OneNewPlayerDoesNotDelayTheRaiseOfAPlayerWithoutFogNodes) {

@@ -56,6 +56,29 @@ TEST_F(RepairServiceTest, SendsNoChunkAfterTheMatchOfTheRequester) {
   EXPECT_TRUE(is_queued(next_sequence));
 }
 
+TEST_F(RepairServiceTest, BacklogOfAHigherRenditionRefusesNoRepairOfTheLowest) {
+  const TrackId high_id{};
+  const TrackId low_id{1};
+  add_ladder(now, context, {{high_id, 4.0}, {low_id, 0.5}});
+  context.ledger.set_capacity(context.tracks.get_largest_track().get_stream_rate() * 2);
+  context.ledger.set_conditions(now, {});
+  sessions.update_reservations(now, peer);
+  for (std::uint32_t index = 100; context.get_excess_backlog() < 1500ms; ++index) {
+    context.queue.add_stripes(peer, {high_id, SequenceNumber::from_parts(1, index)},
+                              all_data_stripes_mask, Delivery::direct);
+  }
+  const auto is_repair_queued = [&](TrackId id) {
+    const auto sequence = SequenceNumber::from_parts(1, 5);
+    context.tracks.find_track(id)->store.add_chunk({.sequence = sequence}, now,
+                                                   Bytes(data_stripe_count * 16));
+    handle_repair_request(context, sessions, now, peer,
+                          {.requests = {{sequence, 0b1}}, .is_catch_up = true, .track_id = id});
+    return context.queue.get_queued_mask(peer, {id, sequence}) != 0;
+  };
+  EXPECT_FALSE(is_repair_queued(high_id));
+  EXPECT_TRUE(is_repair_queued(low_id));
+}
+
 TEST_F(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsTrack) {
   const auto sequence = SequenceNumber::from_parts(1, 5);
   context.queue.add_stripes(peer, {{}, sequence}, 0b11, Delivery::catch_up);

@@ -47,6 +47,22 @@ TEST(SurgeDetectorTest, LongInputDelayIsSurgeButNoShortageUntilTheInputHasDraine
   EXPECT_FALSE(detector.has_surge(now));
 }
 
+TEST(SurgeDetectorTest, LimitOfOnePlayersLossFallsWithTheMeanLoss) {
+  const auto find_smallest_excessive_loss = [](int losing_count) {
+    const TimePoint now{100s};
+    SurgeDetector detector{1};
+    for (int index = 0; index < losing_count; ++index) detector.add_lost_stripes(1, index % 100);
+    detector.run_tick(now, {40'000});
+    std::uint32_t count = 0;
+    while (count <= data_stripe_count && !detector.is_loss_excessive(now, count)) ++count;
+    return count;
+  };
+  EXPECT_GT(find_smallest_excessive_loss(2000), data_stripe_count);
+  EXPECT_GT(find_smallest_excessive_loss(20'000), 5);
+  EXPECT_LT(find_smallest_excessive_loss(20'000), 10);
+  EXPECT_EQ(find_smallest_excessive_loss(400'000), 3);
+}
+
 TEST(SurgeDetectorTest, LossOfOneNodeIsNoSurge) {
   EXPECT_FALSE(detect_surge(1000, 400, 50ms, /*node_count=*/1));
   EXPECT_TRUE(detect_surge(1000, 400, 50ms, /*node_count=*/2));

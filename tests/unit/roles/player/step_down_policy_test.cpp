@@ -83,9 +83,9 @@ TEST(SourceLossesTest, GapInAllArrivalsIsAStall) {
   EXPECT_TRUE(losses.has_recent_stall(start + 1150ms));
 }
 
-bool is_held(const HeldKeyframe& keyframe) {
+bool is_held(const HeldKeyframe& keyframe, std::size_t site_count = 1) {
   KeyframeGuard guard{playout_deadline};
-  guard.update_hold(keyframe);
+  guard.update_hold(keyframe, site_count);
   return guard.get_first_sequence() <= keyframe.sequence;
 }
 
@@ -97,6 +97,13 @@ TEST(KeyframeGuardTest, OnlyMissingStripesExtendTheHold) {
   EXPECT_FALSE(is_held({.sequence = sequence, .age = 1650ms, .is_at_risk = true}));
   EXPECT_FALSE(is_held(
       {.sequence = sequence, .age = 1100ms, .has_ready_successor = true, .is_at_risk = true}));
+}
+
+TEST(KeyframeGuardTest, HoldIsLongerIfARegionalCutCanTakeAWholeSite) {
+  const SequenceNumber sequence{42};
+  EXPECT_FALSE(is_held({.sequence = sequence, .age = 1150ms}, /*site_count=*/4));
+  EXPECT_TRUE(is_held({.sequence = sequence, .age = 1150ms}, /*site_count=*/5));
+  EXPECT_FALSE(is_held({.sequence = sequence, .age = 1250ms}, /*site_count=*/5));
 }
 
 }  // namespace
