@@ -15,6 +15,7 @@ constexpr Duration min_recurring_age = 350ms;
 constexpr Duration max_interval_loss = 100ms;
 // A short backlog starts while the sender runs, so its rate can exceed the host's by this ratio.
 constexpr double max_short_backlog_ratio = 1.15;
+constexpr Duration max_quota_period = 1s;  // Of a cgroup.
 constexpr Duration hold_duration = 1200ms;
 constexpr Duration recovery_duration = 2s;  // From zero to the maximum rate.
 
@@ -26,6 +27,8 @@ void HostMeter::set_max_rate(double max_rate) {
 
 void HostMeter::add_busy_period(TimePoint now, Duration duration, double allowed_rate,
                                 double sent_size) {
+  // Among the delays of a CPU quota, a single pause would otherwise set the rate.
+  if (duration > max_quota_period) return record_pause(now);
   open_interval_.duration += duration;
   open_interval_.allowed_size += allowed_rate * to_seconds(duration);
   open_interval_.sent_size += sent_size;
