@@ -15,6 +15,7 @@
 #include "apps/server/history_witness.h"
 #include "apps/server/index_file.h"
 #include "apps/server/input_keeper.h"
+#include "apps/server/input_relay.h"
 #include "apps/server/mixed_ingest.h"
 #include "apps/server/origin_watcher.h"
 #include "apps/server/prefix_watcher.h"
@@ -175,14 +176,9 @@ void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
 }
 
 std::unique_ptr<ingest::Ingest> start_origin_ingest(const OriginFile& file, posix::EventLoop& loop,
-                                                    origin::Origin& origin) {
-  const auto is_active = std::make_shared<std::atomic<bool>>();
-  const auto handle_input = [&, is_active](std::size_t track_index, const InputData& input) {
-    const TrackId track_id = file.config.tracks[track_index].id;
-    loop.post([&origin, is_active, track_id, data = OwnedInputData{input}](TimePoint now) {
-      origin.handle_input(now, track_id, data.get_view());
-      *is_active = origin.is_active();
-    });
+                                                    InputRelay& relay) {
+  const auto handle_input = [&](std::size_t track_index, const InputData& input) {
+    relay.add_input(file.config.tracks[track_index].id, input);
   };
   // After the end of a file, the origin keeps serving its log. A failed source ends the process,
   // so that a supervisor restarts it.
@@ -195,7 +191,7 @@ std::unique_ptr<ingest::Ingest> start_origin_ingest(const OriginFile& file, posi
         origin::get_max_unpacked_preamble_size(file.config.cluster->settings);
   }
   return start_mixed_ingest(limited_file, {.handle_input = handle_input, .handle_end = handle_end},
-                            [is_active] { return is_active->load(); });
+                            [&relay] { return relay.is_origin_active(); });
 }
 
 void log_planning_rates(const origin::OriginConfig& config) {
@@ -291,15 +287,16 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
     file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
   }
 
+  InputRelay relay{loop, *origin};
   // An inactive origin discards its input, so a lone origin reads a file only once it is active.
   std::unique_ptr<ingest::Ingest> ingest;
   if (std::ranges::any_of(file.inputs, is_file_source, &ingest::IngestOptions::source) &&
       !election) {
     loop.add_periodic_task(100ms, [&](TimePoint) {
-      if (!ingest && origin->is_active()) ingest = start_origin_ingest(file, loop, *origin);
+      if (!ingest && origin->is_active()) ingest = start_origin_ingest(file, loop, relay);
     });
   } else {
-    ingest = start_origin_ingest(file, loop, *origin);
+    ingest = start_origin_ingest(file, loop, relay);
   }
   std::map<std::string, std::string> preferred_encoders;
   loop.add_periodic_task(100ms, [&](TimePoint now) {
@@ -326,6 +323,8 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   const std::jthread origin_watcher = watch_origins(config_path, other_origins, own_address, loop,
                                                     host.create_origin_handler(*origin));
   host.run_role(*origin, file.config, std::move(other_origins), std::move(target));
+  ingest.reset();
+  relay.store_final_input();
 }
 
 void run_edge(EdgeFile file, const std::filesystem::path& config_path) {

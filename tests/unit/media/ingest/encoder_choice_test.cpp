@@ -2,6 +2,7 @@
 #include "media/ingest/encoder_choice.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -126,6 +127,14 @@ TEST_F(EncoderChoiceTest, ARestartedStandbyRelaysItsOwnAddressOfTheChosenEncoder
   origin = {.is_active = true};
   send_frames(31s, {backup_host, local_host});
   EXPECT_THAT(tracker->get_report().choice, FieldsAre(1, primary_host));
+}
+
+TEST_F(EncoderChoiceTest, OpenBugAStandbyWithAnEmptyDiskRelaysItsOwnAddressOfTheEncoderAtOnce) {
+  origin = {};
+  peer_reports = {{{1, primary_host}, true}};
+  start_origin({}, false);
+  const std::set<std::string> hosts = send_frames(5s, {"198.51.100.1"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts.size(), 1), "hosts.size()");
 }
 
 TEST_F(EncoderChoiceTest, TheChosenHostReplacesALocalHostWhenItArrives) {
