@@ -8,6 +8,7 @@
    and one machine has 125. Thirty machines are the fewest that hold one site each.
 3. **The repeat.** After the work on [the kickoff](raises-at-scale.md), the step down and the delay, do the wait to join and the played share hold on 30 full sites? Small
    experiments have neither a full site's single threads nor 30 neighbors, and the first run failed on both. The same memory needs about 60 machines of 8 cores, for at most 400 core-hours.
+4. **The regional cut.** Does [its fix](regional-cut.md) hold where the regression showed? Only full sites overflow an edge's input, and three of them hid it. The run uses the repeat's scenario, seed and machines, so that the figures compare.
 
 ## Three full sites
 
