@@ -214,6 +214,7 @@ class FogNodeImpl final : public FogNode {
     if (std::exchange(token_version_, identity_.token_version) != identity_.token_version ||
         sites_.get_cluster().site_list_version != version) {
       ClusterInfo cluster = sites_.get_cluster();
+      receipts_.retain_sites(cluster.sites);
       cluster.origin_public_key = identity_.keys.get_origin_key();
       cluster.server_public_key = identity_.keys.get_server_key();
       for (const Key256& key : identity_.keys.get_origin_keys()) {

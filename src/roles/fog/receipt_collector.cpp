@@ -133,6 +133,12 @@ void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site
   }
 }
 
+void ReceiptCollector::retain_sites(const std::vector<Site>& sites) {
+  for (auto& [site_id, scheduler] : schedulers_) {
+    if (std::ranges::count(sites, site_id, &Site::id) == 0) scheduler.uncopied_receipts.clear();
+  }
+}
+
 void ReceiptCollector::flush_receipts(TimePoint now) {
   set_backlog(false);
   for (const auto& [site_id, scheduler] : schedulers_)

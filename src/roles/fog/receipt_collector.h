@@ -7,6 +7,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "wire/cluster.h"
 #include "wire/messages.h"
 #include "wire/receipts.h"
 
@@ -37,6 +38,9 @@ class ReceiptCollector {
   void set_backlog(bool has_backlog) { deferral_ = has_backlog ? period_ : 0us; }
   // Call a few times per second. `site_id` is that of the scheduler that the node uses, if any.
   void run_tick(TimePoint now, std::optional<std::uint32_t> site_id, std::size_t max_message_size);
+  // Forgets the stored receipts of schedulers that are not in `sites`. A new machine that takes
+  // such an id may not know their serials.
+  void retain_sites(const std::vector<Site>& sites);
   // Sends the receipts that have not been sent yet, without awaiting replies.
   void flush_receipts(TimePoint now);
 

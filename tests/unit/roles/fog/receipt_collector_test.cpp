@@ -49,6 +49,18 @@ TEST_F(ReceiptDeferralTest, OfferFollowsAfterOnePeriodWithoutABacklog) {
   EXPECT_TRUE(has_offer(period));
 }
 
+TEST_F(ReceiptDeferralTest, StoredReceiptIsForgottenOnceItsSiteIsRemoved) {
+  close_receipt();
+  const std::uint64_t serial = update.receipt.value().serial;
+  collector.handle_status(start_time, site_id,
+                          {.stored_ranges = {{serial, 1}}, .first_uncopied_serial = serial});
+  collector.retain_sites({{.id = site_id}});
+  EXPECT_EQ(collector.count_unconfirmed_receipts(), 1);
+  collector.retain_sites({{.id = site_id + 1}});
+  collector.handle_status(start_time, site_id, {.process_id = 2});
+  EXPECT_EQ(count_reported_receipts(period), 0);
+}
+
 TEST_F(ReceiptDeferralTest, BacklogDefersAnOfferByAtMostOnePeriod) {
   collector.set_backlog(true);
   EXPECT_FALSE(has_offer(2 * period - 1us));
