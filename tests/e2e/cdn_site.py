@@ -28,6 +28,7 @@ SOURCE_URL = "http://127.0.0.1:8080"
 MANIFEST_NAMES = {"dash": "live.mpd", "hls": "master.m3u8"}
 FRAME_RATE = 25
 AUDIO_RATE_KBPS = 48
+NARROW_LINE_RATIO = 1.5
 # While the file `failing/NAME` exists, viewers get status 503 for each path that starts with /NAME.
 NGINX_DIRECTIVES = """
     listen 8080; root {root}; gzip_static on; add_header Cache-Control no-cache;
@@ -173,6 +174,11 @@ class SiteViewer(WebViewer):
         self.token = site.cluster.issue_token("viewer", "--subject", f"viewer-{self.pid}")
         source = (TEST_DIRECTORY / "freeze_probe.js").read_text()
         self.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"{{{source}}}"})
+
+    def limit_downlink(self, match: Match) -> None:
+        rate_kbps = round(NARROW_LINE_RATIO * (match.rates_kbps[0] + 2 * AUDIO_RATE_KBPS))
+        command = f"tc qdisc add dev lan root tbf rate {rate_kbps}kbit burst 16k latency 100ms"
+        self.namespace.router.run_script(command)
 
     def open_page(self, query: str = "") -> None:
         self.get("about:blank")

@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cdn_site import AUDIO_RATE_KBPS, CdnSite, Match, SiteViewer
+from cdn_site import CdnSite, Match, SiteViewer
 from namespaces import Internet
 from processes import ProcessPool
 from test_cdn_fallback import kill_edges, restart_edges
@@ -31,7 +31,6 @@ CONDITIONS = ["rollout_0", "rollout_100", "outage_at_start", "outage", "narrow_l
 PAGE_SETTINGS = {  # Those of web/watch/cmaf_delay.js.
     "manifest": {"defaultPresentationDelay": 6, "dash": {"ignoreSuggestedPresentationDelay": True}}
 }
-LINE_RATIO = 1.5
 SETTLING_DURATION_S = 25  # Before and after an outage.
 
 
@@ -62,10 +61,8 @@ def measure_pair(
     with contextlib.ExitStack() as stack:
         viewer, control = viewers = [stack.enter_context(SiteViewer(site)) for _ in range(2)]
         if condition == "narrow_line":
-            rate_kbps = round(LINE_RATIO * (match.rates_kbps[0] + 2 * AUDIO_RATE_KBPS))
-            command = f"tc qdisc add dev lan root tbf rate {rate_kbps}kbit burst 16k latency 100ms"
             for item in viewers:
-                item.namespace.router.run_script(command)
+                item.limit_downlink(match)
         if condition == "rollout_0":
             send_control(site.cluster, "set-rollout", 0)
         if condition == "outage_at_start":

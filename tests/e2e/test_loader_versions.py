@@ -53,6 +53,23 @@ def test_unsupported_release_plays_from_the_cdn_and_is_named(internet: Internet)
         assert viewer.get_statistics()["playedCount"] == 0
 
 
+def test_loader_joins_on_a_narrow_line_only_once_the_player_has_caught_up(
+    internet: Internet,
+) -> None:
+    match = Match(format="hls", rates_kbps=(2000,))
+    with SiteViewer(CdnSite(internet, [match])) as viewer:
+        viewer.limit_downlink(match)
+        viewer.open_player("hlsjs", match)
+        script = """const {buffered, currentTime} = document.querySelector("video");
+            window.gateway.addEventListener("play", () => (window.joinTime ??= performance.now()));
+            const endTime = buffered.length && buffered.end(buffered.length - 1);
+            return endTime - currentTime > 4 && (window.caughtUpTime = performance.now())"""
+        wait_until(lambda: viewer.execute_script("return !!window.player"), "the player")
+        wait_until(lambda: viewer.execute_script(script), "a buffer of 4 s", 60, 0.2)
+        viewer.wait_for_state("delivering")
+        assert viewer.execute_script("return !(window.joinTime < window.caughtUpTime)")
+
+
 def test_manifest_of_another_stream_is_reported_until_the_stream_changes(
     internet: Internet,
 ) -> None:

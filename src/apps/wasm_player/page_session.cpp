@@ -263,6 +263,7 @@ void PageSession::post_status() {
   status["streams"] = describe_streams(player_->get_catalog());
   status["cdnPlaylistUrls"] = fallback_.playlist_urls;
   status["cdnDelayMs"] = to_milliseconds(fallback_.delay);
+  status["isSuspendedByPolicy"] = subscription_policy_.is_suspended();
   status["hasUnknownHost"] = std::exchange(has_unknown_host_, false);
   status["areServersUnreachable"] = player_->are_servers_unreachable();
   status["connectionCount"] = network_.get_open_count();

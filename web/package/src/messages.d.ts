@@ -93,6 +93,7 @@ export interface Status {
   hasUnknownHost: boolean;
   // Also between two matches, when it is not the cause of the interruption.
   areServersUnreachable: boolean;
+  isSuspendedByPolicy: boolean;
   connectionCount: number;
   connectionAttemptCount: number;
   metrics: Record<string, number>;

@@ -7,6 +7,7 @@ import { describeError } from "../resource_loading.js";
 import { CdnHosts } from "./cdn_hosts.js";
 import { connectDash } from "./dash_loader.js";
 import { connectHls } from "./hls_loader.js";
+import { JoinGate } from "./join_gate.js";
 import { ManifestCheck } from "./manifest_check.js";
 import { ObjectExchange } from "./object_exchange.js";
 import { findVersionProblem } from "./player_versions.js";
@@ -69,6 +70,7 @@ export class FogrelayGateway extends EventTarget {
   #interruptionCause = "";
   #areServersUnreachable = false;
   #manifestCheck = new ManifestCheck();
+  #joinGate = new JoinGate();
   /** @type {VideoSelection | undefined} */
   #selection;
   /** @type {PlayerAdapter | undefined} */
@@ -77,7 +79,7 @@ export class FogrelayGateway extends EventTarget {
   #exchanges = new Map();
   #lastRequestId = 0;
   #counters = {
-    ...{ storeBytes: 0, cdnBytes: 0, announcedCdnBytes: 0, continuedCount: 0, abortedCount: 0 },
+    ...{ storeBytes: 0, cdnBytes: 0, continuedCount: 0, abortedCount: 0 },
     ...{ playedCount: 0, skippedCount: 0, fogBytes: 0, edgeBytes: 0 },
   };
 
@@ -94,7 +96,7 @@ export class FogrelayGateway extends EventTarget {
     this.#outputOptions = { stream: options.stream, cdnTimeoutMs, audioCodecs: [], usesRawMpegAudio: false };
     this.#session = new ModuleSession(options, {
       getOutputOptions: () => this.#getOutputOptions(),
-      handleStart: () => {},
+      handleStart: () => this.#updateSuspension(false),
       handleMessage: (message) => this.#handleMessage(message),
       handleLoadFailure: ({ name, detail }) => this.#setState(name === "denied" ? name : "connecting", detail),
       handleFailure: ({ detail }) => this.#leaveToCdn("failed", detail),
@@ -136,7 +138,7 @@ export class FogrelayGateway extends EventTarget {
     const request = input instanceof Request && !options ? input : new Request(input, options);
     if (request.method !== "GET" || !this.coversUrl(request.url)) return fetch(request);
     const id = ++this.#lastRequestId;
-    const exchange = new ObjectExchange(request, this.#hosts, this.#counters, () => this.#exchanges.delete(id));
+    const exchange = new ObjectExchange(request, this.#hosts, this.#counters, this.#joinGate, () => this.#exchanges.delete(id));
     const { pathname, search, searchParams } = new URL(request.url);
     this.#manifestCheck.addRequest(pathname, this.#source, this.#outputOptions.stream || (this.#streams[0]?.name ?? ""));
     if (this.#session.isRunning) {
@@ -170,9 +172,7 @@ export class FogrelayGateway extends EventTarget {
   getStatistics() {
     const renditions = this.#streams.flatMap((stream) => stream.renditions);
     const rendition = renditions.find(({ trackId }) => trackId === this.#source.trackId);
-    const statistics = { ...this.#counters, bitrateKbps: rendition?.bitrateKbps ?? null };
-    Reflect.deleteProperty(statistics, "announcedCdnBytes");
-    return statistics;
+    return { ...this.#counters, bitrateKbps: rendition?.bitrateKbps ?? null };
   }
 
   getManifestUrl() {
@@ -278,7 +278,7 @@ export class FogrelayGateway extends EventTarget {
   }
 
   /** @param {Status} status */
-  #handleStatus({ streams, cdnMaxBitrateKbps, interruption, interruptionCause, areServersUnreachable }) {
+  #handleStatus({ streams, cdnMaxBitrateKbps, interruption, interruptionCause, areServersUnreachable, isSuspendedByPolicy }) {
     this.#areServersUnreachable = areServersUnreachable;
     this.#cdnMaxBitrateKbps = cdnMaxBitrateKbps;
     // Between two matches the module has no catalog.
@@ -288,15 +288,23 @@ export class FogrelayGateway extends EventTarget {
     }
     this.#updatePlayer();
     this.#session.postMessage({ type: "bufferLevel", seconds: getBufferSeconds(this.#adapter?.getMedia()) });
-    const counters = this.#counters;
-    this.#session.postMessage({ type: "traffic", ...counters, playedBytes: counters.fogBytes + counters.edgeBytes });
+    const { fogBytes, edgeBytes, skippedCount, storeBytes } = this.#counters;
+    const playedBytes = fogBytes + edgeBytes;
+    this.#session.postMessage({ type: "traffic", playedBytes, skippedCount, storeBytes, ...this.#joinGate.traffic });
+    this.#updateSuspension(isSuspendedByPolicy);
     const { problem } = this.#manifestCheck;
-    this.#session.postMessage({ type: "setSuspended", isSuspended: problem !== "" });
     this.#interruptionCause = problem ? "manifest" : interruptionCause;
     if (problem) return this.#setState("interrupted", problem);
     const idleName = interruption || this.#counters.playedCount > 0 ? "interrupted" : "connecting";
     const isDelivering = this.#source.manifestPath !== "" && this.#source.trackId !== null;
     this.#setState(STATE_NAMES[interruptionCause] ?? (isDelivering ? "delivering" : idleName), interruption);
+  }
+
+  /** @param {boolean} isSuspendedByPolicy */
+  #updateSuspension(isSuspendedByPolicy) {
+    const isPlaying = getBufferSeconds(this.#adapter?.getMedia()) !== null;
+    const delaysJoin = this.#joinGate.delaysJoin(isSuspendedByPolicy, this.#source.trackId !== null, isPlaying);
+    this.#session.postMessage({ type: "setSuspended", isSuspended: delaysJoin || this.#manifestCheck.problem !== "" });
   }
 
   #updatePlayer() {

@@ -4,7 +4,8 @@ import { joinBytes } from "./byte_arrays.js";
 
 /** @import {Bytes, ResponseMessage} from "../messages.js" */
 /** @import {CdnHosts} from "./cdn_hosts.js" */
-/** @typedef {Record<"storeBytes" | "cdnBytes" | "announcedCdnBytes" | "continuedCount" | "abortedCount", number>} Counters */
+/** @import {JoinGate} from "./join_gate.js" */
+/** @typedef {Record<"storeBytes" | "cdnBytes" | "continuedCount" | "abortedCount", number>} Counters */
 
 const IDLE_TIMEOUT_MS = 20000;
 const FAILOVER_TIMEOUT_MS = 4000; // A CDN may hold a request until its part exists.
@@ -16,6 +17,7 @@ export class ObjectExchange {
   #request;
   #hosts;
   #counters;
+  #gate;
   #handleEnd;
   #hasEnded = false;
   #cdnRequest = new AbortController();
@@ -34,12 +36,14 @@ export class ObjectExchange {
    * @param {Request} request
    * @param {CdnHosts} hosts
    * @param {Counters} counters
+   * @param {JoinGate} gate
    * @param {() => void} handleEnd
    */
-  constructor(request, hosts, counters, handleEnd) {
+  constructor(request, hosts, counters, gate, handleEnd) {
     this.#request = request;
     this.#hosts = hosts;
     this.#counters = counters;
+    this.#gate = gate;
     this.#handleEnd = handleEnd;
     this.response = new Promise((resolve, reject) => {
       this.#resolveResponse = resolve;
@@ -92,6 +96,7 @@ export class ObjectExchange {
       const timer = setTimeout(() => controller.abort(), hasBackup ? FAILOVER_TIMEOUT_MS : IDLE_TIMEOUT_MS);
       return operation.finally(() => clearTimeout(timer));
     };
+    let download;
     try {
       const { url, credentials, cache } = this.#request;
       const headers = new Headers(this.#request.headers);
@@ -105,7 +110,7 @@ export class ObjectExchange {
       if (this.#body ? head.status !== status || head.contentRange !== contentRange : head.status >= 500 && hasBackup) {
         throw new Error(`HTTP status ${response.status}`);
       }
-      this.#counters.announcedCdnBytes += Number(response.headers.get("Content-Length")) || 0;
+      download = this.#gate.startDownload(Number(response.headers.get("Content-Length")) || 0);
       if (!this.#body) {
         this.#continuation = head;
         this.#sendHead(response, response.redirected ? response.url : url);
@@ -122,10 +127,12 @@ export class ObjectExchange {
         if (knownBytes.some((byte, index) => byte !== value[index])) throw new Error("it has another version");
         prefix = prefix.subarray(knownBytes.length);
         this.#counters.cdnBytes += block.length;
+        download.addBytes(block.length);
         this.#sendBytes(value.subarray(knownBytes.length));
       }
       if (prefix.length > 0) throw new Error("it has a shorter version");
     } finally {
+      download?.endDownload();
       controller.abort();
     }
   }
