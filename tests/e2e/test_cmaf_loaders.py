@@ -116,6 +116,28 @@ def test_operators_limit_lowers_the_rendition_in_an_outage(internet, player):
             assert viewer.execute_script(f"return {abr}.restrictions.maxBandwidth === Infinity")
 
 
+def test_backup_replaces_a_silent_cdn_before_the_buffer_has_run_out(internet) -> None:
+    broadcast, home = Broadcast(internet, "hlsjs"), internet.add_home()
+    send_control(broadcast.cluster, "set-rollout", 0)
+    with LoaderViewer(broadcast, home, "chromium") as viewer:
+        backup = broadcast.start_cdn(home)
+        viewer.open_page(delay_s=2, backupCdnUrl=backup.url)
+        viewer.play_video(3)
+        # The next requests to the first CDN stay unanswered until the loader gives up.
+        script = """const [cdnUrl, resolve] = arguments, {fetch} = window;
+            window.fetch = (url, options) => {
+                if (!String(url).startsWith(cdnUrl + "/")) return fetch(url, options);
+                const startTime = performance.now();
+                return new Promise((_, reject) => options.signal.addEventListener("abort", () => {
+                    resolve(performance.now() - startTime);
+                    reject(options.signal.reason);
+                }));
+            }"""
+        assert viewer.execute_async_script(script, viewer.cdn.url) < 3900
+        viewer.play_video(4)
+        assert backup.viewer_paths
+
+
 READ_SCRIPT = """const [url, headers] = arguments;
     const result = (window.result = {size: 0});
     window.gateway.fetch(url, {headers}).then(async (response) => {

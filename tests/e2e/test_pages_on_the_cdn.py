@@ -184,7 +184,7 @@ def test_match_without_a_manifest_does_not_play_another_one(internet: Internet) 
         viewer.wait_for_picture(192)
         site.publish_settings({"streams": {"second": main_settings}})
         viewer.open_page("?cmaf=1&stream=second")
-        viewer.wait_for_picture(192)
+        viewer.wait_for_text("cause", 'the manifest of the stream "second" is /second/live.mpd')
 
 
 def test_cmaf_page_repeats_failed_requests_for_its_files(internet: Internet) -> None:

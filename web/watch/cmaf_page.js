@@ -247,9 +247,9 @@ class CmafPlayer extends EventTarget {
 
   /** @param {number} now */
   #updateSource(now) {
-    const { interruptionCause, streams } = this.#gateway.getInterruption();
+    const { streams } = this.#gateway.getInterruption();
     const hasOwnManifest = isOwnManifest(this.#settings, this.#streamName, streams);
-    if (this.#settings.manifestUrl && (hasOwnManifest === false || interruptionCause === "manifest")) {
+    if (hasOwnManifest === false) {
       this.#setSettings({ shaka: this.#settings.shaka });
       this.#unloadManifest();
     }

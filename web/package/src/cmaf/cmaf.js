@@ -56,7 +56,7 @@ export class FogrelayGateway extends EventTarget {
   /** @type {api.GatewayState} */
   #state = { name: "connecting", detail: "" };
   #session;
-  #hosts = new CdnHosts([]);
+  #hosts = new CdnHosts([], () => null);
   #origin = "";
   #maxBitrateKbps;
   #outputOptions;
@@ -157,7 +157,7 @@ export class FogrelayGateway extends EventTarget {
   }
 
   /**
-   * For the project's own page, which is why cmaf.d.ts omits it. The cause "manifest" is that of ManifestCheck.
+   * For the project's own page, which is why cmaf.d.ts omits it.
    * @returns {Interruption & Pick<Status, "areServersUnreachable">}
    */
   getInterruption() {
@@ -229,7 +229,7 @@ export class FogrelayGateway extends EventTarget {
 
   /** @param {string[]} origins */
   #setOrigins(origins) {
-    this.#hosts = new CdnHosts(origins);
+    this.#hosts = new CdnHosts(origins, () => getBufferSeconds(this.#adapter?.getMedia()));
     this.#hasCdn = origins.length > 0;
     this.#origin = origins[0] ?? location.origin;
   }
@@ -293,7 +293,7 @@ export class FogrelayGateway extends EventTarget {
     this.#session.postMessage({ type: "traffic", playedBytes, skippedCount, storeBytes, ...this.#joinGate.traffic });
     this.#updateSuspension(isSuspendedByPolicy);
     const { problem } = this.#manifestCheck;
-    this.#interruptionCause = problem ? "manifest" : interruptionCause;
+    this.#interruptionCause = interruptionCause;
     if (problem) return this.#setState("interrupted", problem);
     const idleName = interruption || this.#counters.playedCount > 0 ? "interrupted" : "connecting";
     const isDelivering = this.#source.manifestPath !== "" && this.#source.trackId !== null;

@@ -8,7 +8,6 @@ import { joinBytes } from "./byte_arrays.js";
 /** @typedef {Record<"storeBytes" | "cdnBytes" | "continuedCount" | "abortedCount", number>} Counters */
 
 const IDLE_TIMEOUT_MS = 20000;
-const FAILOVER_TIMEOUT_MS = 4000; // A CDN may hold a request until its part exists.
 const BODILESS_STATUSES = [204, 205, 304];
 
 export class ObjectExchange {
@@ -93,7 +92,7 @@ export class ObjectExchange {
     const controller = (this.#cdnRequest = new AbortController());
     /** @type {<T>(operation: Promise<T>) => Promise<T>} */
     const limitDuration = (operation) => {
-      const timer = setTimeout(() => controller.abort(), hasBackup ? FAILOVER_TIMEOUT_MS : IDLE_TIMEOUT_MS);
+      const timer = setTimeout(() => controller.abort(), hasBackup ? this.#hosts.getFailoverTimeoutMs() : IDLE_TIMEOUT_MS);
       return operation.finally(() => clearTimeout(timer));
     };
     let download;
