@@ -1,13 +1,11 @@
-# One failed request for `cmaf.json` stops the CMAF page until a reload.
+# One failed request for `cmaf.json` stopped the CMAF page until a reload.
 
-Status: open. Area: CMAF.
+Status: fixed. Area: CMAF.
 
-**Found by** a tester, on 0.4.0. The web server answers the first request for `cmaf.json` with status 503. After 30 s the page says "The player has
-stopped", although the edges and the CDN work. The same status for `cluster.json` is retried. By the code, a failed import of `cmaf_page.js`, or a
-failure at a change of match, has the same effect.
+**Found by** a model tester, on 0.4.0. The web server answered the first request with status 503.
 
-**Cause.** `fetchSettings` in `web/watch/cmaf_page.js` makes one attempt.
+**Cause.** `fetchSettings` and the import of `cmaf_page.js` made one attempt.
 
-**Suggested fix,** not attempted. Run the request and the import in `retryOperation`.
+**Fix.** Both run in `retryOperation`, also at a change of match, and the page shows the cause meanwhile.
 
-**Test.** None.
+**Test.** `test_cmaf_page_repeats_failed_requests_for_its_files`.

@@ -1,12 +1,15 @@
-# A loader for the second match joins the first stream
+# A loader for the second match joined the first stream, and reported `delivering`.
 
-Status: open. Area: Operation.
+Status: fixed. Area: CMAF.
 
-**Found by** a model tester who followed own-players.md with the second stream's manifest. The gateway reported `delivering`, and the viewer
-downloaded the first match from fog nodes and its own from the CDN.
+**Found by** a model tester who followed own-players.md with the second stream's manifest. The viewer downloaded the first match from fog nodes and
+its own from the CDN.
 
-**Cause.** The guide's snippet omitted `stream`, whose default is the first stream. The gateway does not notice that its player uses none of the
-objects.
+**Cause.** The gateway did not notice that its player used none of the stream's objects.
 
-**State.** The snippet now names the stream. A wrong name still gives no error, and no fix was tried: `cdnUrl` may be any URL on the CDN's host, so
-the gateway would have to compare the player's requests with the stream's manifest. There is no test.
+**Fix.** If the player has requested another manifest, and then for 8 s neither the stream's manifest, nor one of its videos, nor any stored object,
+the state is `interrupted` and names both paths. The viewer leaves the stream until the player requests one of those, or the app selects a stream.
+
+**Limit.** Two matches with equal paths on different hosts look like one.
+
+**Test.** `test_manifest_of_another_stream_is_reported_until_the_stream_changes`.

@@ -101,6 +101,7 @@ def test_demo_plays_in_shaka_player(pool, browser, tmp_path):
     wait_for_log(demo, "in a browser", timeout_s=100)
     browser.get(re.search(r"Open (\S+)", demo.log_path.read_text())[1])
     wait_for_decrypted_frames(browser, 100)
+    wait_until(lambda: "Fog nodes" in browser.find_element("id", "status").text, "the status line")
     for player in ("shaka", "dashjs"):
         browser.get(
             re.search(r"Open (\S+)", demo.log_path.read_text())[1] + f"loaders.html?player={player}"

@@ -201,3 +201,18 @@ def test_cmaf_page_repeats_failed_requests_for_its_files(internet: Internet) -> 
         viewer.wait_for_text("cause", "Cannot load cmaf.json (HTTP status 503)")
         site.set_failing("cmaf.json", False)
         viewer.wait_for_picture(192)
+
+
+@pytest.mark.parametrize("has_cdn", [True, False])
+def test_cmaf_page_plays_whole_segments_with_a_sufficient_delay(
+    internet: Internet, has_cdn: bool
+) -> None:
+    site = start_site(internet, [Match(format="dash" if has_cdn else "hls")], 100)
+    if not has_cdn:
+        site.publish_settings({})
+    with SiteViewer(site) as viewer:
+        viewer.open_page(PAGE_QUERIES["dash"])
+        viewer.wait_for_state("playing")
+        viewer.wait_for_picture(320)
+        delay_ms = wait_until(lambda: viewer.get_statistics()["delayMs"], "the delay")
+        assert delay_ms > (5500 if has_cdn else 3500)
