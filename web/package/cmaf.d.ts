@@ -22,8 +22,9 @@ export interface GatewayState {
   name:
     | "connecting"
     | "delivering"
-    /** For admission, for the match, or because the account is outside the rollout. */
+    /** For admission, for the match, because the account is outside the rollout, or while the player needs the line for the CDN. */
     | "waiting"
+    /** Also while the player plays another manifest than that of `stream`. */
     | "interrupted"
     | "ended"
     /**
@@ -31,7 +32,7 @@ export interface GatewayState {
      * status 403.
      */
     | "denied"
-    /** These two are permanent. */
+    /** These two are permanent. A player of an unsupported version also causes the first. */
     | "failed"
     | "destroyed";
   /** The cause, for a log. It can be empty. */
