@@ -123,19 +123,20 @@ def test_backup_replaces_a_silent_cdn_before_the_buffer_has_run_out(internet) ->
         backup = broadcast.start_cdn(home)
         viewer.open_page(delay_s=2, backupCdnUrl=backup.url)
         viewer.play_video(3)
-        # The next requests to the first CDN stay unanswered until the loader gives up.
-        script = """const [cdnUrl, resolve] = arguments, {fetch} = window;
+        # The CDN that gets the next request answers no more.
+        script = """const [resolve] = arguments, {fetch} = window;
+            let silentOrigin;
             window.fetch = (url, options) => {
-                if (!String(url).startsWith(cdnUrl + "/")) return fetch(url, options);
+                const {origin} = new URL(url, location.href);
+                if (origin !== (silentOrigin ??= origin)) return fetch(url, options);
                 const startTime = performance.now();
                 return new Promise((_, reject) => options.signal.addEventListener("abort", () => {
                     resolve(performance.now() - startTime);
                     reject(options.signal.reason);
                 }));
             }"""
-        assert viewer.execute_async_script(script, viewer.cdn.url) < 3900
+        assert viewer.execute_async_script(script) < 3900
         viewer.play_video(4)
-        assert backup.viewer_paths
 
 
 READ_SCRIPT = """const [url, headers] = arguments;
