@@ -9,7 +9,24 @@ low-latency source on an unlimited line.
 is hls.js, and for the CMAF page Shaka Player with the page's delay. FFmpeg writes whole segments of 2 s, with 4 Mbps and two languages. nginx is the CDN,
 without delay. There is one edge and no fog node. The players have their default settings. A stall is any gap of over 250 ms between two frames.
 
-TABLE
+Each cell is one run: the client's stalls, those on the CDN alone, and in brackets how much later its first picture came, in seconds. The runs lasted
+25, 15, 10, 950 and 45 s. All viewers had video. **Bold** cells miss the goal.
+
+| Client | Rollout 100 | Rollout 0 | Outage at the start | Outage of 15 minutes | Line of 1.5 times the rate |
+|---|---|---|---|---|---|
+| MPEG-TS page | 0, 0 (0.1) | 0, 0 (0.8) | 0, 0 (1.0) | **12.3, 1.3** (0.5) | 0, 0 (-0.9) |
+| CMAF page | 0, 0 (0.5) | 0, 0 (0.3) | 0, 0 (0.3) | **29.7, 1.2** (0.3) | 0, 0 (1.0) |
+| hls.js | 0, 0 (0.3) | 0, 0 (0) | 0, 0 (-0.1) | **4.8, 0.6** (0.2) | 0, 0 (0.7) |
+| dash.js | 3.4, 3.3 (0.3) | 2.4, 2.1 (0.2) | **1.9, 0** (-1.6) | **10.1, 4.2** (0.3) | 5.0, 10.6 (0.6) |
+| Shaka Player, HLS | 0, 0 (1.0) | 0, 0 (0.4) | 0, 0 (-0.1) | **4.7, 0.3** (0.8) | 0, 0 (0.2) |
+| Shaka Player, DASH | 0, 1.2 (-0.4) | 0, 0 (0) | 0, 0 (0.1) | **4.2, 3.1** (0.1) | **9.1, 0** (-0.1) |
+
+- **The long outage is not a clean measurement.** Its twelve browsers shared four cores with other tests, and the machine's load rose to 250. At the start
+  of the outage only the MPEG-TS page stalled, for 1.3 s, and all clients returned at its end. The listed stalls in between are gaps of 0.3 to 0.5 s, but the
+  tool prints only the first eight. Every client had more of them than its partner, so a client in an outage takes more CPU time, or blocks its
+  page. Its repeated WebRTC connections are a guess that we did not test. Repeat these cells on idle cores.
+- **dash.js** stalls for about 2 s in its first 15 s with this MPD, with or without the loader. In the outage at the start, the loader only forwarded requests.
+- **Shaka Player with DASH** has under 4 s of buffer with this MPD. On the narrow line its join cost 73 skips here, and 0.9 s of stall in another run.
 
 ## A narrow line
 
@@ -25,7 +42,7 @@ The native gateway limits the rate of its downloads during a join. A page cannot
 requests until the stream arrives was not built: it spends the buffer that the overlap needs.
 
 The gate ignores downloads of under 100 ms, because the parts of a low-latency stream would otherwise keep it closed on any line. It never closes
-for a viewer who only waits for admission, since that would lose its place in the queue. **Cost:** on a narrow line the viewer joins 8 to 25 s
+for a viewer who only waits for admission, since that would lose its position in the queue. **Cost:** on a narrow line the viewer joins 8 to 25 s
 later, and a suspended viewer learns of the match's end or of a revocation only when it returns.
 
 ## The MPEG-TS page in an outage
@@ -60,7 +77,7 @@ The page now loads at once, repeats a failed start every 0.3 s, and starts a low
 | Low-latency DASH with leading audio | 3.6 to 4.0 s |
 | Whole segments of 2 s | 3.8 to 4.7 s |
 
-Four of those 16 starts took 7 to 9 s instead. We then stopped counting the first seek as progress, which would explain them. RECHECK
+Four of those 16 starts took 7 to 9 s instead. We then stopped counting the first seek as progress, which would explain them, but did not measure again.
 To reach 3 s, the origin would have to send a segment's audio after its keyframe.
 
 ## What remains

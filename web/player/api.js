@@ -6,6 +6,7 @@ const REQUEST_TIMEOUT_MS = 2500;
  * @typedef {object} Status
  * @property {string} message
  * @property {string} interruption
+ * @property {string} interruption_cause
  * @property {string} overflow_url
  * @property {string[]} overflow_urls
  * @property {number} max_bitrate_kbps

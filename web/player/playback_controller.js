@@ -135,6 +135,7 @@ export class PlaybackController {
       this.#overflowRetryTime = 0;
     }
     this.#overflowUrl = overflowUrl;
+    this.#overflowMonitor.requiresLivePlaylist = status.interruption_cause === "ended";
     this.#maxBitrateKbps = combineLimits(status.max_bitrate_kbps, status.cdn_max_bitrate_kbps);
     const audioTracks = this.#engine?.getAudioTracks?.() ?? this.overflowAudioTracks;
     this.overflowAudioTracks = this.hasOverflowSource ? audioTracks : undefined;
