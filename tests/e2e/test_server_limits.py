@@ -1,4 +1,4 @@
-"""Servers on hosts with few descriptors, several addresses, or a name that does not resolve."""
+"""Servers on hosts with few descriptors, several addresses, slow syncs, or an unresolved name."""
 
 import itertools
 import re
@@ -8,9 +8,28 @@ import tomllib
 from cluster import wait_for_log, wait_for_playback
 from media_streams import FFMPEG
 from namespaces import SERVER_IPV4
-from processes import wait_until
+from processes import run_command, wait_until
 from test_address_families import restart_member, use_hosts_file
 from test_home_networks import get_metrics
+
+# An fsync of a track's state files, or of the list of streams, waits until RELEASE_PATH exists.
+BLOCKING_SYNC_SOURCE = r"""
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int descriptor) {
+  char link[64], path[4096] = {0};
+  sprintf(link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, 4000) > 0 &&
+      (strstr(path, "codec_headers_") || strstr(path, "input_program_") ||
+       strstr(path, "default-stream"))) {
+    while (access(RELEASE_PATH, F_OK) != 0) usleep(10000);
+  }
+  return syscall(SYS_fsync, descriptor);
+}
+"""
 
 
 def test_edge_starts_while_the_name_of_one_origin_has_no_address(
@@ -73,3 +92,17 @@ def test_tcp_connections_leave_descriptors_for_the_admin_port(start_cluster):
     assert "Too many open files" not in process.log_path.read_text()
     for connection in connections:
         connection.close()
+
+
+def test_stream_plays_while_the_sync_of_a_state_file_blocks(start_cluster, stream_path, tmp_path):
+    library_path, release_path = tmp_path / "blocking_sync.so", tmp_path / "release"
+    options = ["-shared", "-fPIC", f'-DRELEASE_PATH="{release_path}"', "-xc", "-"]
+    run_command("cc", *options, "-o", library_path, input=BLOCKING_SYNC_SOURCE)
+    arguments = ["--site-count", 1, "--fog-count", 0, "--input", stream_path]
+    try:
+        cluster = start_cluster(*arguments, prefix=["env", f"LD_PRELOAD={library_path}"])
+        wait_for_playback([cluster.start_player()], 1)
+        assert not list(cluster.directory.rglob("input_program_0"))
+    finally:
+        release_path.touch()
+    wait_until(lambda: list(cluster.directory.rglob("input_program_0")), "the stored choice")

@@ -43,20 +43,17 @@ CodecHeaderFile::CodecHeaderFile(const std::filesystem::path& state_directory, T
   }
 }
 
-void CodecHeaderFile::store_headers(const ingest::CodecHeaders& headers,
-                                    Duration wall_clock_offset) {
+void CodecHeaderFile::store_headers(const ingest::CodecHeaders& headers, Duration wall_clock_offset,
+                                    StateFileWriter& writer) {
   const bool is_stored = headers_ && headers_->host == headers.host &&
                          headers_->parameter_sets == headers.parameter_sets &&
                          headers.get_time_base_error(*headers_) <= max_time_base_drift;
   if (is_stored || headers.time - write_time_ < min_write_interval) return;
   headers_ = headers;
   write_time_ = headers.time;
-  try {
-    posix::write_text_file(path_, encode_codec_headers(headers, wall_clock_offset).dump(),
-                           posix::FileAccess::everyone);
-  } catch (const std::system_error& error) {
-    spdlog::error("a restart will lose the codec headers: {}", error.what());
-  }
+  writer.replace_file(
+      path_, {encode_codec_headers(headers, wall_clock_offset).dump(), posix::FileAccess::everyone,
+              "a restart will lose the codec headers"});
 }
 
 }  // namespace fogrelay::server

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 
+#include "apps/server/state_file_writer.h"
 #include "media/ingest/codec_header_cache.h"
 #include "roles/origin/origin.h"
 
@@ -25,7 +26,8 @@ class CodecHeaderFile {
 
   [[nodiscard]] const std::optional<ingest::CodecHeaders>& get_headers() const { return headers_; }
   // Writes the file if the encoder, its parameter sets or its time base have changed.
-  void store_headers(const ingest::CodecHeaders& headers, Duration wall_clock_offset);
+  void store_headers(const ingest::CodecHeaders& headers, Duration wall_clock_offset,
+                     StateFileWriter& writer);
 
  private:
   std::filesystem::path path_;

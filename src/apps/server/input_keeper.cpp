@@ -45,8 +45,10 @@ bool uses_connections(const std::string& source) {
 
 }  // namespace
 
-InputKeeper::InputKeeper(OriginFile& file, TimePoint now)
-    : config_(file.config), choices_path_(file.host.state_directory / "input_encoders.json") {
+InputKeeper::InputKeeper(OriginFile& file, StateFileWriter& writer, TimePoint now)
+    : config_(file.config),
+      writer_(writer),
+      choices_path_(file.host.state_directory / "input_encoders.json") {
   ChoicesByTrackId choices = read_choices(choices_path_);
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     ingest::IngestOptions& input = file.inputs[index];
@@ -64,7 +66,7 @@ InputKeeper::InputKeeper(OriginFile& file, TimePoint now)
 void InputKeeper::exchange_state(TimePoint now, ingest::Ingest& ingest, origin::Origin& origin) {
   for (std::size_t index = 0; index < trackers_.size(); ++index)
     exchange_track_state(now, index, ingest, origin);
-  if (writer_.get_task_count() == 0) store_choices();
+  store_choices();
 }
 
 // The record is a CBOR map with the keys of the codec headers, those of the encoder, or both.
@@ -95,7 +97,7 @@ void InputKeeper::exchange_track_state(TimePoint now, std::size_t track_index,
 
   nlohmann::json record;
   if (const auto headers = ingest.find_codec_headers(track_index)) {
-    header_files_[track_index].store_headers(*headers, wall_clock_offset);
+    header_files_[track_index].store_headers(*headers, wall_clock_offset, writer_);
     record = encode_codec_headers(*headers, wall_clock_offset);
   }
   if (const ingest::EncoderReport& report = tracker.get_report(); !report.choice.host.empty()) {
@@ -116,13 +118,8 @@ void InputKeeper::store_choices() {
     entry = encode_choice(choices[index].choice);
     entry["local_host"] = choices[index].local_host;
   }
-  writer_.post_task([path = choices_path_, json] {
-    try {
-      posix::write_text_file(path, json.dump(), posix::FileAccess::everyone);
-    } catch (const std::exception& error) {
-      spdlog::error("a restart may select another encoder: {}", error.what());
-    }
-  });
+  writer_.replace_file(choices_path_, {json.dump(), posix::FileAccess::everyone,
+                                       "a restart may select another encoder"});
 }
 
 }  // namespace fogrelay::server

@@ -4,7 +4,6 @@
 
 #include "apps/server/codec_header_file.h"
 #include "apps/server/server_config.h"
-#include "drivers/posix/worker_pool.h"
 #include "media/ingest/encoder_choice.h"
 #include "media/ingest/ingest.h"
 
@@ -19,9 +18,9 @@ struct StoredEncoder {
 
 class InputKeeper {
  public:
-  // Adds the stored state to `file.inputs`. `file` must outlive *this. An unreadable file is logged
-  // and ignored.
-  InputKeeper(OriginFile& file, TimePoint now);
+  // Adds the stored state to `file.inputs`. The references must outlive *this. An unreadable file
+  // is logged and ignored.
+  InputKeeper(OriginFile& file, StateFileWriter& writer, TimePoint now);
 
   // Call it several times a second.
   void exchange_state(TimePoint now, ingest::Ingest& ingest, origin::Origin& origin);
@@ -32,12 +31,12 @@ class InputKeeper {
   void store_choices();
 
   const origin::OriginConfig& config_;
+  StateFileWriter& writer_;
   std::filesystem::path choices_path_;
   // These three are by track index.
   std::vector<CodecHeaderFile> header_files_;
   std::vector<ingest::EncoderChoiceTracker> trackers_;
   std::vector<StoredEncoder> stored_choices_;
-  posix::WorkerPool writer_{1};
 };
 
 }  // namespace fogrelay::server

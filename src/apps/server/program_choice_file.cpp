@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/server/state_file_writer.h"
 #include "base/key_text.h"
 #include "control/json_parser.h"
 #include "drivers/posix/text_file.h"
-#include "drivers/posix/worker_pool.h"
 
 namespace fogrelay::server {
 namespace {
@@ -43,17 +43,11 @@ void persist_program_choices(edge::EdgeConfig& config, const std::filesystem::pa
   } catch (const std::exception& error) {
     spdlog::warn("ignoring {}: {}", path.string(), error.what());
   }
-  config.save_program_choices = [path, cluster_text,
-                                 writer = std::make_shared<posix::WorkerPool>(1)](
+  config.save_program_choices = [path, cluster_text, writer = std::make_shared<StateFileWriter>()](
                                     const edge::ProgramChoices& choices) {
     const nlohmann::json document{{"cluster", cluster_text}, {"tracks", format_choices(choices)}};
-    writer->post_task([path, text = document.dump()] {
-      try {
-        posix::write_text_file(path, text, posix::FileAccess::owner_only);
-      } catch (const std::system_error& error) {
-        spdlog::warn("cannot save the origin's choice of programs: {}", error.what());
-      }
-    });
+    writer->replace_file(path, {document.dump(), posix::FileAccess::owner_only,
+                                "cannot save the origin's choice of programs"});
   };
 }
 

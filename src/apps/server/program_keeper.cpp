@@ -27,7 +27,8 @@ ProgramKeeper::ProgramKeeper(const std::filesystem::path& state_directory, std::
   }
 }
 
-void ProgramKeeper::exchange_choices(ingest::Ingest& ingest, origin::Origin& origin) {
+void ProgramKeeper::exchange_choices(ingest::Ingest& ingest, origin::Origin& origin,
+                                     StateFileWriter& writer) {
   // A choice is adopted once, because this origin's input may lack that program.
   if (const auto numbers = origin.get_peer_programs(track_id_);
       !numbers.empty() && std::exchange(peer_program_numbers_, numbers) != numbers) {
@@ -35,20 +36,11 @@ void ProgramKeeper::exchange_choices(ingest::Ingest& ingest, origin::Origin& ori
   }
   const std::vector<std::uint16_t> numbers = ingest.get_chosen_programs(track_index_);
   if (!numbers.empty()) origin.set_input_programs(track_id_, numbers);
-  if (std::exchange(program_numbers_, numbers) != numbers) store_program_numbers();
-}
-
-void ProgramKeeper::store_program_numbers() {
-  try {
-    if (program_numbers_.empty()) {  // input_program has replaced the choice.
-      std::filesystem::remove(path_);
-      return;
-    }
-    posix::write_text_file(path_, fmt::format("{}\n", fmt::join(program_numbers_, " ")),
-                           posix::FileAccess::everyone);
-  } catch (const std::system_error& error) {
-    spdlog::error("a restart may select another program: {}", error.what());
-  }
+  if (std::exchange(program_numbers_, numbers) == numbers) return;
+  std::optional<std::string> text;  // Without numbers, input_program has replaced the choice.
+  if (!numbers.empty()) text = fmt::format("{}\n", fmt::join(numbers, " "));
+  writer.replace_file(path_,
+                      {text, posix::FileAccess::everyone, "a restart may select another program"});
 }
 
 }  // namespace fogrelay::server

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "apps/server/state_file_writer.h"
 #include "media/ingest/ingest.h"
 #include "roles/origin/origin.h"
 
@@ -21,11 +22,9 @@ class ProgramKeeper {
   }
   // Passes another origin's choice to `ingest`, and that of `ingest` to `origin` and the file. Call
   // it several times a second.
-  void exchange_choices(ingest::Ingest& ingest, origin::Origin& origin);
+  void exchange_choices(ingest::Ingest& ingest, origin::Origin& origin, StateFileWriter& writer);
 
  private:
-  void store_program_numbers();
-
   std::filesystem::path path_;
   std::size_t track_index_;
   TrackId track_id_;

@@ -22,6 +22,7 @@
 #include "apps/server/program_choice_file.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
+#include "apps/server/state_file_writer.h"
 #include "apps/server/track_ids.h"
 #include "apps/server/viewer_service.h"
 #include "base/map_lookup.h"
@@ -59,14 +60,12 @@ void persist_stream_names(edge::EdgeConfig& config, const std::filesystem::path&
   } catch (const std::runtime_error& error) {
     spdlog::warn("the streams are unknown until an origin answers: {}", error.what());
   }
-  config.save_stream_names = [path](const std::vector<std::string>& names) {
-    try {
-      posix::write_text_file(path, fmt::to_string(fmt::join(names, "\n")),
-                             posix::FileAccess::owner_only);
-    } catch (const std::system_error& error) {
-      spdlog::warn("cannot save the names of the streams: {}", error.what());
-    }
-  };
+  config.save_stream_names =
+      [path, writer = std::make_shared<StateFileWriter>()](const std::vector<std::string>& names) {
+        writer->replace_file(path,
+                             {fmt::to_string(fmt::join(names, "\n")), posix::FileAccess::owner_only,
+                              "cannot save the names of the streams"});
+      };
 }
 
 // `edge` must be set before the loop runs.
@@ -281,7 +280,8 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   log_planning_rates(file.config);
 
   std::vector<ProgramKeeper> program_keepers;
-  InputKeeper input_keeper{file, posix::get_monotonic_time()};
+  StateFileWriter state_writer;
+  InputKeeper input_keeper{file, state_writer, posix::get_monotonic_time()};
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
     file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
@@ -301,7 +301,8 @@ void run_origin(OriginFile file, const std::filesystem::path& config_path) {
   std::map<std::string, std::string> preferred_encoders;
   loop.add_periodic_task(100ms, [&](TimePoint now) {
     if (!ingest) return;
-    for (ProgramKeeper& keeper : program_keepers) keeper.exchange_choices(*ingest, *origin);
+    for (ProgramKeeper& keeper : program_keepers)
+      keeper.exchange_choices(*ingest, *origin, state_writer);
     input_keeper.exchange_state(now, *ingest, *origin);
     ingest->align_encoders();
     for (std::size_t index = 0; index < file.inputs.size(); ++index) {
