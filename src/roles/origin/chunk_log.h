@@ -34,6 +34,9 @@ class ChunkLog {
   }
   // In bytes. All tracks have late input after a failover, which must leave time for live chunks.
   [[nodiscard]] TokenBucket& get_late_rate_limit() { return late_rate_limit_; }
+  // In gaps. The search for the late input of one takes milliseconds, and each failed term adds one
+  // to every track.
+  [[nodiscard]] TokenBucket& get_gap_search_limit() { return gap_search_limit_; }
   // Polls the storage and starts the next write. Returns the tracks with newly durable entries.
   std::set<TrackId> process_writes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -97,6 +100,7 @@ class ChunkLog {
   IndexLog index_log_;
   TokenBucket late_rate_limit_{max_input_rate.get_bytes_per_second(),
                                max_input_rate.get_bytes_per_second() / 10};
+  TokenBucket gap_search_limit_{80, 16};
   std::vector<ChunkId> writing_chunk_ids_;
   std::map<SegmentId, SegmentContents> segments_;
   // A read error may be transient, so these stay until a later segment expires.

@@ -53,8 +53,7 @@ void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const Input
   }
 }
 
-void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chain,
-                               const TrackInput& input) {
+void LateInputStore::find_gaps(TimePoint now, const std::vector<ChainLink>& chain) {
   // Late input is stored in order, so the gaps before the newest late chunk are complete.
   SequenceNumber min_anchor;
   if (const auto& chunks = log_.get_track(track_id_).get_chunks(); !chunks.empty()) {
@@ -67,16 +66,39 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
     const ChainLink anchor = link != chain.end() ? *link : ChainLink{};
     if (anchor.sequence >= min_anchor && link[-1].chunk != nullptr &&
         has_late_gap(anchor.chunk, *link[-1].chunk)) {
-      fill_gap(now, {link, chain.end()}, {chain.begin(), link}, input);
+      gap_successors_.push_back(link[-1].sequence);
     }
   }
   if (chain.empty()) return;
-  const SequenceNumber anchor = chain.front().sequence;
+  const SequenceNumber anchor = inherited_end_ = chain.front().sequence;
   const StoredInput stored_input = find_stored_input(anchor);
   if (stored_input.links.empty()) return;
   // Even an empty chunk replaces what an earlier term has stored unknown to this one.
   next_offsets_[anchor] = stored_input.end_offset;
   open_draft(now, anchor, 0).media_time = stored_input.links.front().chunk->header.media_time;
+}
+
+void LateInputStore::fill_gaps(TimePoint now, const TrackInput& input, bool is_limited) {
+  while (!gap_successors_.empty() &&
+         (!is_limited || log_.get_gap_search_limit().try_consume_tokens(now, 1))) {
+    const std::vector<ChainLink> chain =
+        log_.get_track(get_published_track_id(track_id_))
+            .trace_chain(config_.cluster->settings, inherited_end_);
+    const auto successor = std::ranges::find(chain, gap_successors_.front(), &ChainLink::sequence);
+    gap_successors_.pop_front();
+    drafts_.swap(gap_drafts_);
+    if (successor != chain.end() && successor->chunk != nullptr) {
+      const auto anchor = std::next(successor);
+      // The anchor may have expired since find_gaps.
+      if (has_late_gap(anchor != chain.end() ? anchor->chunk : nullptr, *successor->chunk))
+        fill_gap(now, {anchor, chain.end()}, {chain.begin(), anchor}, input);
+    }
+    if (gap_successors_.empty()) {
+      std::ranges::move(std::exchange(gap_drafts_, {}), std::back_inserter(drafts_));
+    } else {
+      drafts_.swap(gap_drafts_);
+    }
+  }
 }
 
 void LateInputStore::fill_gap(TimePoint now, const std::vector<ChainLink>& earlier_chain,
@@ -121,6 +143,7 @@ LateInputStore::Draft& LateInputStore::open_draft(TimePoint now, SequenceNumber 
 }
 
 void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id) {
+  if (!gap_successors_.empty()) return;
   for (; !drafts_.empty(); drafts_.pop_front()) {
     const Draft& draft = drafts_.front();
     const Settings& settings = config_.cluster->settings;

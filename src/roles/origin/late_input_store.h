@@ -18,10 +18,14 @@ class LateInputStore {
 
   // `input` follows the chunk `anchor`, and any earlier late input with that anchor.
   void add_input(TimePoint now, SequenceNumber anchor, const InputSlice& input);
-  // Queues the late input that earlier terms had yet to store for the recent gaps of `chain`, which
-  // is newest first. Call it before add_input.
-  void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const TrackInput& input);
-  // Stores the queued input at a rate that does not delay commits. Call it several times a second.
+  // Lists the recent gaps of `chain`, which is newest first, whose late input earlier terms may
+  // have yet to store. Call it before add_input.
+  void find_gaps(TimePoint now, const std::vector<ChainLink>& chain);
+  // Queues the input of those gaps before all other input. With `is_limited`, it takes only as many
+  // as ChunkLog::get_gap_search_limit allows.
+  void fill_gaps(TimePoint now, const TrackInput& input, bool is_limited = true);
+  // Stores the queued input at a rate that does not delay commits, once all gaps are filled. Call
+  // it several times a second.
   void store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
   // Logs all queued input at once, for this origin alone.
   void flush_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
@@ -62,6 +66,9 @@ class LateInputStore {
   Duration max_queue_duration_;
   TokenBucket rate_limit_;  // In bytes.
   std::deque<Draft> drafts_;
+  SequenceNumber inherited_end_;               // Of the chain that find_gaps had.
+  std::deque<SequenceNumber> gap_successors_;  // The chunk after each unfilled gap, oldest first.
+  std::deque<Draft> gap_drafts_;  // They precede drafts_, and join it with the last gap.
   std::map<SequenceNumber, std::uint64_t> next_offsets_;  // By anchor. Zero for any other.
 };
 

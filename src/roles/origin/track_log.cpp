@@ -22,6 +22,7 @@ std::optional<Duration> find_media_duration(const ChunkHeader& header,
 }  // namespace
 
 void TrackLog::add_chunk(TimePoint now, LoggedChunk chunk) {
+  abandoned_cache_.reset();
   chunk.arrival_time = now;
   const SequenceNumber sequence = chunk.header.sequence;
   restore_abandoned_chunks(chunk.header.predecessor);
@@ -31,6 +32,7 @@ void TrackLog::add_chunk(TimePoint now, LoggedChunk chunk) {
 }
 
 void TrackLog::set_open_spans(std::vector<IndexRecord> spans) {
+  abandoned_cache_.reset();
   open_spans_ = std::move(spans);
   for (const IndexRecord& span : open_spans_) restore_abandoned_chunks(span.predecessor);
 }
@@ -82,7 +84,7 @@ void TrackLog::remove_expired_chunks(const Settings& settings) {
     if (chunk == nullptr) continue;
     // After a hole, the chain may continue in an epoch that published nothing.
     if (sequence.get_index() == 0 && history_.get_last_sequences().contains(sequence.get_epoch())) {
-      history_.add_start({sequence.get_epoch(), chunk->header.predecessor});
+      observe_epoch_start({sequence.get_epoch(), chunk->header.predecessor});
     }
     if (depth >= log_retention) return remove_chunks_before(sequence);
   }
@@ -98,6 +100,7 @@ void TrackLog::remove_abandoned_chunks(const Settings& settings, TimePoint max_a
     }
   }
   if (sequences.empty()) return;
+  abandoned_cache_.reset();
   for (const ChainLink& link : trace_chain(settings, find_chain_end(settings))) {
     sequences.erase(link.sequence);
   }
@@ -110,6 +113,7 @@ void TrackLog::remove_abandoned_chunks(const Settings& settings, TimePoint max_a
 }
 
 void TrackLog::remove_chunks_before(SequenceNumber sequence) {
+  abandoned_cache_.reset();
   retained_sequence_ = std::max(retained_sequence_, sequence);
   chunks_.erase(chunks_.begin(), chunks_.lower_bound(retained_sequence_));
   unwritten_sequences_.erase(unwritten_sequences_.begin(),
@@ -119,15 +123,28 @@ void TrackLog::remove_chunks_before(SequenceNumber sequence) {
   abandoned_set_ -= SequenceInterval{0, retained_sequence_.value};
 }
 
-bool TrackLog::observe_publication(SequenceNumber sequence) {
+void TrackLog::add_to_history(SequenceNumber sequence) {
+  if (history_.find_last_before(sequence.get_epoch() + 1) >= sequence) return;
   history_.add_sequence(sequence);
+  abandoned_cache_.reset();
+}
+
+void TrackLog::observe_epoch_start(const EpochStart& start) {
+  add_to_history(start.predecessor);
+  history_.add_start(start);
+}
+
+bool TrackLog::observe_publication(SequenceNumber sequence) {
+  add_to_history(sequence);
   if (sequence <= published_sequence_) return false;
+  abandoned_cache_.reset();
   published_sequence_ = sequence;
   return true;
 }
 
 void TrackLog::observe_epoch_end(std::uint32_t epoch) {
   if (epoch < published_sequence_.get_epoch() || !ended_epochs_.insert(epoch).second) return;
+  abandoned_cache_.reset();
   const SequenceNumber last = find_newest_before(SequenceNumber::from_parts(epoch + 1, 0));
   if (last > published_sequence_ && last.get_epoch() == epoch) unwritten_epoch_ends_.insert(epoch);
   ended_epochs_.erase(ended_epochs_.begin(),
@@ -144,7 +161,12 @@ SequenceNumber TrackLog::get_predecessor(const ChunkHeader& header) const {
   return std::max(header.predecessor, history_.find_last_before(header.sequence.get_epoch()));
 }
 
-SequenceSet TrackLog::find_abandoned_sequences() const {
+const SequenceSet& TrackLog::find_abandoned_sequences() const {
+  if (!abandoned_cache_) abandoned_cache_ = compute_abandoned_sequences();
+  return *abandoned_cache_;
+}
+
+SequenceSet TrackLog::compute_abandoned_sequences() const {
   SequenceSet sequences;
   for (const std::uint32_t epoch : ended_epochs_) {
     sequences += SequenceInterval{SequenceNumber::from_parts(epoch, 0).value,

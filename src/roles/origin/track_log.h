@@ -62,7 +62,7 @@ class TrackLog {
   }
   [[nodiscard]] bool has_unwritten_epoch_ends() const { return !unwritten_epoch_ends_.empty(); }
   // The first chunk of start.epoch has been published.
-  void observe_epoch_start(const EpochStart& start) { history_.add_start(start); }
+  void observe_epoch_start(const EpochStart& start);
   // The pending span records of the head, newest first, and then the newest committed one.
   void set_open_spans(std::vector<IndexRecord> spans);
 
@@ -81,7 +81,7 @@ class TrackLog {
   // has the chunks of a majority of the origins.
   [[nodiscard]] SequenceNumber find_chain_end(const Settings& settings) const;
   // The sequence numbers that are known not to belong to the stream, whether stored or not.
-  [[nodiscard]] SequenceSet find_abandoned_sequences() const;
+  [[nodiscard]] const SequenceSet& find_abandoned_sequences() const;
   // For a link of the chain that ends at find_chain_end.
   [[nodiscard]] bool is_certainly_published(const Settings& settings, const ChainLink& link) const;
   // Those of the newest `max_count` published epochs, in order. They outlive their chunks.
@@ -115,6 +115,8 @@ class TrackLog {
 
  private:
   [[nodiscard]] SequenceNumber find_newest_before(SequenceNumber sequence) const;
+  [[nodiscard]] SequenceSet compute_abandoned_sequences() const;
+  void add_to_history(SequenceNumber sequence);
   void restore_abandoned_chunks(SequenceNumber last);
   // The newest missing chunk that shows that `last` was never published. Not set if there is none.
   [[nodiscard]] SequenceNumber find_hole(const Settings& settings, SequenceNumber last) const;
@@ -131,6 +133,8 @@ class TrackLog {
   std::set<std::uint32_t> unwritten_epoch_ends_;
   SequenceNumber published_sequence_;
   std::set<SequenceNumber> unwritten_sequences_;
+  // Each status of a peer needs it, and its cost grows with the epochs. A change resets it.
+  mutable std::optional<SequenceSet> abandoned_cache_;
 };
 
 }  // namespace fogrelay::origin

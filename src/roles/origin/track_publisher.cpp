@@ -74,6 +74,7 @@ void TrackPublisher::store_late_input(TimePoint now) {
   // Without input, the span is all that the term commits.
   if (services_.log.get_published_sequence() < term_->first_sequence && input_.has_input(now))
     return;
+  term_->late_input.fill_gaps(now, input_);
   term_->late_input.store_chunks(now, term_->clock_zero_time, span->key_id);
 }
 
@@ -146,7 +147,8 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
     term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
   }
-  term_->late_input.fill_gaps(now, chain, input_);
+  term_->late_input.find_gaps(now, chain);
+  term_->late_input.fill_gaps(now, input_);
   if (!chain.empty() && chain.front().chunk != nullptr) {
     // A key of unknown age is replaced by the next one, which players have already.
     sealer_.backdate_key(std::max(find_key_start_time(chain, services_.peers.get_clocks()),
@@ -202,6 +204,7 @@ void TrackPublisher::stop_term(TimePoint now, bool has_successor) {
   const IndexRecord* span = find_committed_span();
   if (span == nullptr) return;
   const std::uint32_t key_id = span->key_id;
+  term_->late_input.fill_gaps(now, input_, /*is_limited=*/false);
   std::optional<SequenceNumber> anchor;
   if (!has_successor) {
     // Viewers would log a skip for a chunk that is sealed but not sent.

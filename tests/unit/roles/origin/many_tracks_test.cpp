@@ -64,6 +64,37 @@ TEST(ManyTracksTest, EdgePollsEachTrackTwiceASecondAndMissesNoChunkInAFailover) 
   cluster.expect_complete_edge(0, start_time);
 }
 
+TEST(ManyTracksTest, SuccessorStoresTheLateInputOfMoreGapsThanItSearchesAtItsStart) {
+  ClusterOptions options{.origin_count = 3, .edge_count = 0, .input_rate = Bitrate::from_mbps(0.1)};
+  constexpr TrackId last_id{59};
+  for (std::uint16_t id = 1; id <= last_id.value; ++id)
+    options.other_tracks.push_back({{id}, {options.input_rate}, "match" + std::to_string(id % 30)});
+  TestCluster cluster{options};
+  cluster.run_for(3s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, true);
+  cluster.run_for(20s);
+  for (const std::size_t index : {0, 1, 2}) cluster.set_isolated(index, false);
+  cluster.run_for(1800ms);
+  cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+  cluster.run_for(5s);
+  for (const TrackId track_id : {TrackId{}, last_id}) {
+    LateInput input;
+    std::set<SequenceNumber> anchors;
+    Bytes buffer;
+    for (const auto& [sequence, chunk] :
+         cluster.read_log(cluster.get_leader_index(), get_late_track_id(track_id), true)
+             .sealed_chunks) {
+      const ChunkHeader header = parse_chunk_header(chunk).value();
+      const ContentKey key = cluster.keys->derive_content_key(header.track_id, header.key_id);
+      const LateContent content = open_late_chunk(chunk, key, buffer).value();
+      input.add_chunk(content);
+      anchors.insert(content.anchor);
+    }
+    ASSERT_FALSE(anchors.empty());
+    EXPECT_GT(input.copy_gap(*anchors.begin(), std::nullopt).size(), 19 * 12'500U);
+  }
+}
+
 TEST(ManyTracksTest, TracksWithoutLateInputDoNotSlowItsStorage) {
   TestCluster cluster{{.origin_count = 3,
                        .edge_count = 0,
