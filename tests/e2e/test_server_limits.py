@@ -6,8 +6,16 @@ import socket
 import tomllib
 
 from cluster import wait_for_log, wait_for_playback
-from media_streams import FFMPEG
+from media_streams import (
+    FFMPEG,
+    H264,
+    UdpEncoder,
+    encode_stream,
+    read_frames,
+    remove_repeated_headers,
+)
 from namespaces import SERVER_IPV4
+from operator_commands import find_free_port
 from processes import run_command, wait_until
 from test_address_families import restart_member, use_hosts_file
 from test_home_networks import get_metrics
@@ -32,9 +40,7 @@ int fsync(int descriptor) {
 """
 
 
-def test_edge_starts_while_the_name_of_one_origin_has_no_address(
-    internet, start_servers, tmp_path
-):
+def test_edge_starts_while_the_name_of_one_origin_has_no_address(internet, start_servers, tmp_path):
     cluster = start_servers("--site-count", 1, "--origin-count", 3)
     (edge,) = cluster.get_members("edge")
     config_path = cluster.directory / f"{edge.name}.toml"
@@ -94,15 +100,22 @@ def test_tcp_connections_leave_descriptors_for_the_admin_port(start_cluster):
         connection.close()
 
 
-def test_stream_plays_while_the_sync_of_a_state_file_blocks(start_cluster, stream_path, tmp_path):
+def test_stream_plays_while_the_sync_of_a_state_file_blocks(start_cluster, tmp_path):
     library_path, release_path = tmp_path / "blocking_sync.so", tmp_path / "release"
     options = ["-shared", "-fPIC", f'-DRELEASE_PATH="{release_path}"', "-xc", "-"]
     run_command("cc", *options, "-o", library_path, input=BLOCKING_SYNC_SOURCE)
-    arguments = ["--site-count", 1, "--fog-count", 0, "--input", stream_path]
+    source_path = encode_stream(tmp_path / "source.ts", kbps=300, options="-t 60")
+    port = find_free_port()
+    arguments = ["--site-count", 1, "--fog-count", 0, "--input", f"udp://127.0.0.1:{port}"]
+    cluster = start_cluster(*arguments, prefix=["env", f"LD_PRELOAD={library_path}"])
+    headers_path = cluster.directory / "data/origin-0/codec_headers_0.json"
+    encoder = UdpEncoder(port)
+    encoder.start_sending(remove_repeated_headers(read_frames(source_path), H264))
     try:
-        cluster = start_cluster(*arguments, prefix=["env", f"LD_PRELOAD={library_path}"])
+        wait_until(lambda: list(headers_path.parent.glob("*codec_headers_*")), "a started write")
         wait_for_playback([cluster.start_player()], 1)
-        assert not list(cluster.directory.rglob("input_program_0"))
+        assert not headers_path.exists()
     finally:
         release_path.touch()
-    wait_until(lambda: list(cluster.directory.rglob("input_program_0")), "the stored choice")
+        encoder.stop_sending()
+    wait_until(headers_path.exists, "the stored headers")
