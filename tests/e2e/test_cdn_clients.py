@@ -2,7 +2,9 @@
 
 import contextlib
 import http.client
+import itertools
 import json
+import re
 import shutil
 import socket
 import time
@@ -15,7 +17,7 @@ from library_example import build_with_cmake, install_library
 from local_player import HTTP_OPENER, LocalPlayer, install_node_example
 from media_streams import start_http_player
 from operator_commands import Operator
-from processes import wait_until
+from processes import run_command, wait_until
 from test_cmaf import SMALL_CLUSTER, start_ffmpeg_dash
 from test_cmaf_fallback import kill_servers, start_cdn, start_live_cluster
 from test_home_gateway import PUBLIC_KEY_TABLE, HomeGateway, LoginService
@@ -71,6 +73,42 @@ def test_failing_playlist_url_gives_way_to_the_backup(
     # The library learns of a failure from the media player's retry.
     player = LocalPlayer(cluster, library_command)
     wait_until(lambda: send_request(player.url) == (302, backup_url), "the backup")
+
+
+def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source) -> None:
+    """The CDN's video has another size than the cluster's, so each frame shows its source."""
+    options = f"-f hls -method PUT -hls_time 1.92 -hls_segment_type fmp4 {source.url}/live.m3u8"
+    source.start_ffmpeg(options.split())
+    settings = ["--set", f"cdn_playlist_url={source.url}/absent.m3u8"]
+    settings += ["--set", f"backup_cdn_playlist_url={source.url}/live.m3u8"]
+    cluster = start_cluster(*TS_CLUSTER, *settings)
+    player, operator = start_http_player(cluster), Operator(cluster)
+    recording_path = cluster.directory / "recording.ts"
+    command = ["curl", "--noproxy", "*", "-sNo", recording_path, f"{player.url}stream.ts"]
+    cluster.pool.start_process("curl", command)
+
+    def get_hls_width() -> str:
+        names = re.findall(rb"init/\S+mp4", fetch_url(player.url + "hls/media.m3u8").body)
+        if not names:
+            return ""
+        content = fetch_url(f"{player.url}hls/{names[-1].decode()}").body
+        offset = content.index(b"stsd") + 44  # Of the width in the first sample entry.
+        return str(int.from_bytes(content[offset : offset + 2]))
+
+    wait_until(get_hls_width, "a segment")
+    own_width = get_hls_width()
+    operator.send_control("set-rollout", 0)
+    wait_until(lambda: get_hls_width() == "320", "the CDN's video", 60)
+    operator.send_control("reset-rollout")
+    wait_until(lambda: get_hls_width() == own_width, "the return", 60)
+
+    def list_recorded_widths() -> list[str]:
+        arguments = "-v quiet -select_streams v -show_entries frame=width -of csv=p=0".split()
+        output = run_command("ffprobe", *arguments, recording_path, check=False).stdout
+        return [width for width, _ in itertools.groupby(re.findall(r"^\d+", output, re.MULTILINE))]
+
+    expected_widths = [own_width, "320", own_width]
+    wait_until(lambda: list_recorded_widths() == expected_widths, "both sources in stream.ts")
 
 
 @pytest.mark.parametrize("fault", ["rollout", "outage"])

@@ -88,8 +88,11 @@ bool CdnExchange::handle_head(unsigned status, const http_client::Headers& heade
     response_error_ = fmt::format("HTTP status {}", status);
     return false;
   }
-  if (const std::string* length = find_value(headers, "content-length"))
+  if (const std::string* length = find_value(headers, "content-length")) {
     options_.handle_content_length(cmaf::parse_decimal(*length).value_or(0));
+  } else {
+    options_.download_token.reset();
+  }
   if (std::exchange(expected_head_, received_head)) return true;
   http::HttpResponse head = add_cors_headers(
       {.status = status, .content_type = "application/octet-stream", .is_chunked = true});

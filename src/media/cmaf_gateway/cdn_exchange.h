@@ -19,6 +19,8 @@ struct ExchangeOptions {
   std::function<void(const std::string& origin)> handle_failure;
   std::function<TimePoint(std::size_t size)> pace_body;  // As in http_client::Request.
   std::function<void(std::uint64_t size)> handle_content_length;
+  // Released once the response has ended, or has proved to be of an object that still grows.
+  std::shared_ptr<void> download_token;
   // Optional. It gets the whole body of a manifest, before the client has any of it.
   std::function<void(std::string_view body)> handle_manifest;
 };

@@ -49,7 +49,8 @@ bool CdnProxy::forward_request(const http::HttpRequest& request,
       is_media && is_line_shared_ ? shared_line_buffer_size : 0,
       [this](const std::string& origin) { failure_times_[origin] = posix::get_monotonic_time(); },
       std::bind_front(&CdnProxy::pace_body, this, is_media),
-      [this, is_media](std::uint64_t size) { announced_size_ += is_media ? size : 0; }};
+      [this, is_media](std::uint64_t size) { announced_size_ += is_media ? size : 0; },
+      is_media ? download_token_ : nullptr};
   if (object.is_manifest())
     options.handle_manifest = std::bind_front(&CdnProxy::record_version, this, object.name);
   post_task([this, route,

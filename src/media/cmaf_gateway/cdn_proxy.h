@@ -53,6 +53,8 @@ class CdnProxy final : public CdnForwarder {
   // These two are of those responses: their received bytes, and their Content-Length.
   [[nodiscard]] std::uint64_t get_received_size() const { return received_size_; }
   [[nodiscard]] std::uint64_t get_announced_size() const { return announced_size_; }
+  // As in ClientTraffic.
+  [[nodiscard]] bool is_downloading() const { return download_token_.use_count() > 1; }
 
  private:
   struct UrlSearch;
@@ -76,6 +78,7 @@ class CdnProxy final : public CdnForwarder {
   std::atomic<double> max_byte_rate_ = 0;
   std::atomic<std::uint64_t> received_size_ = 0;
   std::atomic<std::uint64_t> announced_size_ = 0;
+  std::shared_ptr<void> download_token_ = std::make_shared<char>();
   bool is_line_shared_ = false;
   std::map<std::string, ForwardedVersion> forwarded_versions_;  // By the playlist's name.
   TokenBucket rate_limit_{0, 0};                                // These two are for thread_.

@@ -11,13 +11,16 @@ constexpr double wide_line_ratio = 2.2;
 constexpr double video_rate_ratio = 0.2;
 // To the line's rate. Downloads below it have pauses, so the clients have all that they need.
 constexpr double saturation_ratio = 0.85;
-constexpr double usable_line_ratio = 0.95;
+constexpr double usable_line_ratio = 0.92;
 constexpr Duration rate_window = 1s;
-constexpr Duration saturation_window = 2s;
+constexpr Duration saturation_window = 3s;
+constexpr Duration idle_duration = 250ms;  // A client that is behind has no such pause.
+
 constexpr Duration outage_duration = 3s;
 constexpr Duration max_chunk_pause = 2s;  // At a join, or during repairs.
 // After a return, clients need the CDN until they reach the first stored segment.
-constexpr Duration return_duration = 20s;
+constexpr Duration return_duration = 30s;
+constexpr Duration wide_line_absence = 20s;
 constexpr Duration narrow_line_absence = 3s;  // An app reopens its URL after `admitted`.
 // Without the sizes of downloads, this covers three segments of 4 s on a line of 1.5 streams.
 constexpr Duration blind_suspension_duration = 30s;
@@ -51,7 +54,7 @@ void SubscriptionPolicy::check_subscription(TimePoint now, const DownlinkUse& do
   if (was_playing && !is_returning(now)) narrow_downlink_ = {};
   const bool is_narrow = downlink.line_rate < scale_rate(downlink.stream_rate, wide_line_ratio);
 
-  const Duration absence = is_narrow ? narrow_line_absence : return_duration;
+  const Duration absence = is_narrow ? narrow_line_absence : wide_line_absence;
   if (samples_.back().traffic.has_client_left && now - play_time_ >= absence &&
       get_increase(&ClientTraffic::request_count, absence) == 0)
     return set_state(now, State::abandoned);
@@ -59,9 +62,8 @@ void SubscriptionPolicy::check_subscription(TimePoint now, const DownlinkUse& do
   const bool has_redirects = get_increase(&ClientTraffic::redirect_count, outage_duration) > 1;
   // The stream can starve a download, so that only its announced size shows it.
   const Bitrate video_rate = scale_rate(downlink.stream_rate, video_rate_ratio);
-  const bool uses_cdn =
-      has_redirects || get_cdn_rate(rate_window) > video_rate ||
-      get_rate(&ClientTraffic::announced_cdn_size, saturation_window) > video_rate;
+  const bool uses_cdn = has_redirects || get_cdn_rate(rate_window) > video_rate ||
+                        get_rate(&ClientTraffic::announced_cdn_size, 2 * rate_window) > video_rate;
   const bool has_gaps = get_increase(&ClientTraffic::gap_count, rate_window) > 1;
   if (is_narrow && uses_cdn && (!is_returning(now) || has_gaps)) {
     narrow_downlink_ = {std::max(narrow_downlink_.line_rate, downlink.line_rate),
@@ -86,9 +88,14 @@ bool SubscriptionPolicy::has_caught_up(TimePoint now) {
   const Duration duration = now - state_time_;
   Bitrate& line_rate = narrow_downlink_.line_rate;
   if (line_rate == Bitrate{}) return duration >= min_suspension_duration_;
-  line_rate = std::max(line_rate, get_cdn_rate(rate_window));
+  // In the first second, TCP recovers from the congestion, and then delivers a burst.
+  if (duration < saturation_window + 1s) return false;
+  line_rate = std::max(line_rate, get_cdn_rate(saturation_window));
+  const auto is_busy = [&](const Sample& sample) {
+    return sample.traffic.is_downloading && now - sample.time < idle_duration;
+  };
   return duration >= max_suspension_duration ||
-         (duration >= min_suspension_duration_ &&
+         (duration >= min_suspension_duration_ && std::ranges::none_of(samples_, is_busy) &&
           get_cdn_rate(saturation_window) < scale_rate(line_rate, saturation_ratio));
 }
 

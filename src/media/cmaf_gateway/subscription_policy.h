@@ -17,6 +17,8 @@ struct ClientTraffic {
   std::uint64_t announced_cdn_size = 0;  // Optional: the Content-Length of those responses.
   std::uint64_t redirect_count = 0;      // Of requests whose download the host does not see.
   std::uint64_t request_count = 0;       // Of all kinds.
+  // Optional. A media download is in progress, other than that of a segment that still grows.
+  bool is_downloading = false;
   // The latest answer has redirected a client to the CDN's manifest, so it may never ask again.
   bool has_client_left = false;
 };

@@ -105,6 +105,7 @@ void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
 }
 
 void PlayOutput::report_rendition(const RenditionChange& change) {
+  if (server_) server_->set_rendition_rate(change.bitrate);
   if (has_ended_ || !change.can_switch) {
     return;
   }

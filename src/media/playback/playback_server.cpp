@@ -23,7 +23,14 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
       cdn_proxy_{server_, cdn},
       gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
       has_cdn_route_{!cdn.routes.empty()},
-      has_cdn_playlist_{has_cdn_playlist} {
+      has_cdn_playlist_{has_cdn_playlist},
+      cdn_feed_{[this](std::shared_ptr<const OwnedChunk> chunk) {
+        server_.post([this, chunk = std::move(chunk)] {
+          // After a played chunk, only a restart of the feed may follow.
+          if (!status_.overflow_urls.empty() && (is_fed_by_cdn_ || chunk->follows_skip()))
+            add_chunk(chunk, true);
+        });
+      }} {
   if (authorizer_) {
     server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_device_request, this));
   } else {
@@ -56,7 +63,9 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
 void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
   const bool follows_skip = !chunk.precedes_skip && std::exchange(follows_skip_, false);
   server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
-    add_chunk(owned_chunk);
+    status_.overflow_urls.clear();
+    update_cdn_feed();
+    add_chunk(owned_chunk, false);
   });
 }
 
@@ -132,9 +141,24 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
     status_.message = message;
     status_.interruption = interruption;
     status_.overflow_url = overflow_url.value_or("");
+    update_cdn_feed();
     hls_service_.set_admission_wait(
         overflow_url ? std::optional(AdmissionWait{interruption, *overflow_url}) : std::nullopt);
   });
+}
+
+void PlaybackServer::update_cdn_feed() {
+  const bool has_clients =
+      broadcaster_.has_readers() || hls_service_.has_playing_client(posix::get_monotonic_time());
+  Bitrate max_rate;
+  for (const Bitrate rate : {rendition_rate_, status_.max_rate, status_.cdn_max_rate}) {
+    if (rate != Bitrate{} && (max_rate == Bitrate{} || rate < max_rate)) max_rate = rate;
+  }
+  cdn_feed_.set_sources(has_clients ? status_.overflow_urls : std::vector<std::string>{}, max_rate);
+}
+
+void PlaybackServer::set_rendition_rate(Bitrate rate) {
+  server_.post([this, rate] { rendition_rate_ = rate; });
 }
 
 void PlaybackServer::set_stream_format(TrackFormat format) {
@@ -146,6 +170,7 @@ void PlaybackServer::update_subscription(const DownlinkUse& downlink) {
     traffic_.served_size = gateway_.get_counters().served_size;
     traffic_.cdn_size = cdn_proxy_.get_received_size();
     traffic_.announced_cdn_size = cdn_proxy_.get_announced_size();
+    traffic_.is_downloading = cdn_proxy_.is_downloading();
     traffic_.has_client_left &= !broadcaster_.has_readers();
     subscription_policy_.update_state(posix::get_monotonic_time(), traffic_, downlink);
     const bool is_suspended = subscription_policy_.is_suspended();
@@ -189,6 +214,7 @@ bool PlaybackServer::is_gateway_request(const http::HttpRequest& request) const 
 void PlaybackServer::redirect_to_cdn(http::HttpResponse redirect,
                                      std::shared_ptr<http::HttpResponder> responder) {
   traffic_.has_client_left = true;
+  if (status_.overflow_urls.empty()) return responder->send(std::move(redirect));
   cdn_proxy_.find_working_url(status_.overflow_urls,
                               [redirect = std::move(redirect),
                                responder = std::move(responder)](const std::string& url) mutable {
@@ -217,7 +243,12 @@ bool PlaybackServer::intercept_request(const http::HttpRequest& request,
   return true;
 }
 
-void PlaybackServer::add_chunk(const std::shared_ptr<const OwnedChunk>& chunk) {
+void PlaybackServer::add_chunk(std::shared_ptr<const OwnedChunk> chunk, bool is_from_cdn) {
+  if (std::exchange(is_fed_by_cdn_, is_from_cdn) != is_from_cdn ||
+      (is_from_cdn && chunk->follows_skip())) {
+    broadcaster_.end_match();
+    chunk = std::make_shared<const OwnedChunk>(chunk->get_view(), /*follows_skip=*/true);
+  }
   format_ = TrackFormat::transport_stream;
   broadcaster_.add_chunk(posix::get_monotonic_time(), chunk);
   frame_source_.add_chunk(posix::get_monotonic_time(), posix::get_wall_time(), *chunk);

@@ -8,6 +8,7 @@
 #include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/gateway.h"
 #include "media/cmaf_gateway/subscription_policy.h"
+#include "media/playback/cdn_feed.h"
 #include "media/playback/device_authorizer.h"
 #include "media/playback/hls/hls_service.h"
 #include "media/playback/page/page_service.h"
@@ -37,6 +38,7 @@ class PlaybackServer {
   void report_skip();
   void end_match();
   void set_messages(TimePoint now, const ViewerMessages& messages);
+  void set_rendition_rate(Bitrate rate);       // CdnFeed selects no higher variant.
   void set_stream_format(TrackFormat format);  // Of the catalog, which can precede any chunk.
   // Call it several times a second, unless another output needs the stream. See SubscriptionPolicy.
   void update_subscription(const DownlinkUse& downlink);
@@ -72,7 +74,8 @@ class PlaybackServer {
                                        const std::string& base_path);
   [[nodiscard]] bool is_gateway_request(const http::HttpRequest& request) const;
   void redirect_to_cdn(http::HttpResponse redirect, std::shared_ptr<http::HttpResponder> responder);
-  void add_chunk(const std::shared_ptr<const OwnedChunk>& chunk);
+  void add_chunk(std::shared_ptr<const OwnedChunk> chunk, bool is_from_cdn);
+  void update_cdn_feed();
   [[nodiscard]] http::HttpResponse get_status_response() const;
 
   http::HttpServer server_;
@@ -90,11 +93,14 @@ class PlaybackServer {
   cmaf_gateway::ClientTraffic traffic_;
   cmaf_gateway::SubscriptionPolicy subscription_policy_;
   std::optional<TrackFormat> format_;
+  Bitrate rendition_rate_;
+  bool is_fed_by_cdn_ = false;  // Concerns the latest chunk.
   bool has_cdn_route_;
   bool has_cdn_playlist_;
   std::atomic<bool> is_suspended_ = false;  // These are for the player's thread too.
   mutable std::mutex track_mutex_;
   std::vector<TrackId> requested_track_ids_;  // A copy of the gateway's.
+  CdnFeed cdn_feed_;
 };
 
 }  // namespace fogrelay::playback

@@ -29,6 +29,7 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_channel_layout_default);
   FOGRELAY_IMPORT(av_channel_layout_from_mask);
   FOGRELAY_IMPORT(av_dict_free);
+  FOGRELAY_IMPORT(av_dict_get);
   FOGRELAY_IMPORT(av_dict_set);
   FOGRELAY_IMPORT(av_frame_alloc);
   FOGRELAY_IMPORT(av_frame_free);
@@ -44,6 +45,7 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_parser_close);
   FOGRELAY_IMPORT(av_parser_init);
   FOGRELAY_IMPORT(av_parser_parse2);
+  FOGRELAY_IMPORT(av_read_frame);
   FOGRELAY_IMPORT(av_samples_set_silence);
   FOGRELAY_IMPORT(av_strerror);
   FOGRELAY_IMPORT(av_write_frame);
@@ -62,9 +64,13 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(avcodec_receive_packet);
   FOGRELAY_IMPORT(avcodec_send_frame);
   FOGRELAY_IMPORT(avcodec_send_packet);
+  FOGRELAY_IMPORT(avformat_alloc_context);
   FOGRELAY_IMPORT(avformat_alloc_output_context2);
+  FOGRELAY_IMPORT(avformat_close_input);
+  FOGRELAY_IMPORT(avformat_find_stream_info);
   FOGRELAY_IMPORT(avformat_free_context);
   FOGRELAY_IMPORT(avformat_new_stream);
+  FOGRELAY_IMPORT(avformat_open_input);
   FOGRELAY_IMPORT(avformat_write_header);
   FOGRELAY_IMPORT(avio_alloc_context);
   FOGRELAY_IMPORT(avio_closep);

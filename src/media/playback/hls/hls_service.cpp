@@ -161,6 +161,7 @@ void HlsService::block_playlist_request(TimePoint now, const http::HttpRequest& 
     if (is_entry_point && admission_wait_ && !is_polling_client(now, client_id)) {
       return get_overflow_redirect();
     }
+    if (playlist_.has_complete_segment()) playlist_time_ = std::max(playlist_time_, now);
     if (!playlist_.has_complete_segment() || (!is_past && !playlist_.has_ended() &&
                                               !playlist_.has_reached(segment_index, part_offset))) {
       return std::nullopt;

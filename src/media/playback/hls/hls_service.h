@@ -64,6 +64,10 @@ class HlsService {
   // The next client waits for a new segment. Call it while no client plays.
   void unlist_segments() { playlist_.unlist_segments(); }
 
+  // True if a client has recently loaded a media playlist.
+  [[nodiscard]] bool has_playing_client(TimePoint now) const {
+    return now < playlist_time_ + (5s * playlist_.get_target_duration());
+  }
   [[nodiscard]] DateRanges& get_date_ranges() { return playlist_.get_date_ranges(); }
   [[nodiscard]] const HlsPlaylist& get_playlist() const { return playlist_; }
   [[nodiscard]] Variant get_variant(std::string uri_prefix) const;
@@ -97,6 +101,7 @@ class HlsService {
   HlsPlaylist playlist_{/*follows_grid=*/ladder_.grid != nullptr};
   HlsPackager packager_{playlist_, ladder_.grid};
   RedirectSender send_redirect_;
+  TimePoint playlist_time_ = infinite_past;
   std::map<ClientId, TimePoint> reload_times_;  // Of /stream.m3u8 as a media playlist.
   std::vector<BlockedRequest> blocked_requests_;
 };

@@ -53,10 +53,13 @@ TEST_F(SubscriptionPolicyTest, NarrowLineReturnsOnceTheClientHasCaughtUp) {
   EXPECT_LT(run_for(5s, 3), 1s);
   EXPECT_EQ(policy.get_cdn_rate_limit(), Bitrate{});
   EXPECT_EQ(run_for(40s, 5.7), 40s);
-  EXPECT_LT(run_for(5s, 4), 2s);
+  traffic.is_downloading = true;
+  EXPECT_EQ(run_for(5s, 3), 5s) << "a download that is slow for a while";
+  traffic.is_downloading = false;
+  EXPECT_LT(run_for(5s, 4), 1s);
   // The client's last segments from the CDN get only the spare rate.
   EXPECT_EQ(run_for(10s, 1.4), 10s);
-  EXPECT_THAT(policy.get_cdn_rate_limit(), testing::AllOf(testing::Gt(Bitrate::from_mbps(1)),
+  EXPECT_THAT(policy.get_cdn_rate_limit(), testing::AllOf(testing::Gt(Bitrate::from_mbps(0.9)),
                                                           testing::Lt(Bitrate::from_mbps(1.7))));
   EXPECT_EQ(run_for(60s, 0, 4), 60s);
   EXPECT_EQ(policy.get_cdn_rate_limit(), Bitrate{});
@@ -82,7 +85,7 @@ TEST_F(SubscriptionPolicyTest, OutageDuringAReturnRemovesTheLimit) {
 
 TEST_F(SubscriptionPolicyTest, UnusedRenditionIsRetriedAtGrowingIntervals) {
   for (const Duration expected : {30s, 60s, 120s, 240s, 300s, 300s}) {
-    EXPECT_LT(run_for(1h, 6), 21s);
+    EXPECT_LT(run_for(1h, 6), 31s);
     EXPECT_EQ(run_for(1h, 6), expected);
   }
 }
