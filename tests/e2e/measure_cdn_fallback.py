@@ -93,7 +93,7 @@ class Cell:
         arguments += ["--host", SERVER_IPV4, "--site-count", 1, "--fog-count", options.fog_count]
         arguments += ["--mean-rate-kbps", options.rate_kbps + 200]
         if not self.is_cmaf:
-            arguments += ["--set", f"cdn_playlist_url={self.manifest_url}"]
+            arguments += ["--set", f"cdn_playlist_url={self.manifest_url}?name={{stream}}"]
         self.cluster = Cluster(pool, pool.directory / "cluster", arguments, internet.prefix)
         self.login = LoginService(self.cluster.directory)
 

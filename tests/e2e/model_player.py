@@ -18,6 +18,7 @@ from local_player import HTTP_OPENER
 START_SEGMENT_COUNT = 3
 START_BUFFER_S = 2.5
 REOPEN_STALL_S = 2
+ENTRY_TIMEOUT_S = START_BUFFER_S + REOPEN_STALL_S  # Also between the bytes of MPEG-TS.
 RETRY_INTERVAL_S = 0.3
 RELOAD_INTERVAL_S = 0.5
 FRAME_DURATION_S = 1 / 25
@@ -85,7 +86,7 @@ class ModelPlayer:
                 self.attempt_time = time.monotonic()
 
     def play_url(self) -> None:
-        with HTTP_OPENER.open(self.url, timeout=5 if self.buffer_end_time else 30) as response:
+        with HTTP_OPENER.open(self.url, timeout=ENTRY_TIMEOUT_S) as response:
             if response.headers["Content-Type"] == "video/mp2t":
                 while data := response.read1():
                     self.add_media(data.count(VIDEO_PES_START) * FRAME_DURATION_S)

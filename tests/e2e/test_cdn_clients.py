@@ -68,8 +68,7 @@ def test_failing_playlist_url_gives_way_to_the_backup(
     gateway = Gateway(cluster, expects_chunks=False, cdn_url=source.url)
     assert send_request(f"{gateway.url}/stream.m3u8") == (307, backup_url)
     service = LocalPlayer(cluster, ["node", install_node_example(tmp_path)])
-    wait_until(lambda: send_request(service.url)[0] == 302, "the service's wait")
-    assert send_request(service.url) == (302, backup_url)
+    wait_until(lambda: send_request(service.url) == (302, backup_url), "the service's redirect")
     # The library learns of a failure from the media player's retry.
     player = LocalPlayer(cluster, library_command)
     wait_until(lambda: send_request(player.url) == (302, backup_url), "the backup")

@@ -10,6 +10,7 @@ import { StreamServer } from "./stream_server.js";
 /** @import {ServiceOptions} from "../package/node.cjs" */
 
 const CLOSE_DELAY_MS = 500; // The messages that end the session must leave first.
+const REOPEN_TIMEOUT_MS = 20000; // From an admission, for the app to leave the CDN.
 
 export class FogrelayService extends EventEmitter {
   #statistics = { playedCount: 0, skippedCount: 0, fogBytes: 0, edgeBytes: 0 };
@@ -17,6 +18,8 @@ export class FogrelayService extends EventEmitter {
   #sockets = new Sockets((address, isTcp, datagram) => this.#module.handleDatagram(address, isTcp, datagram));
   #server;
   #isDestroyed = false;
+  /** @type {NodeJS.Timeout | undefined} */
+  #reopenTimer;
 
   /** @param {ServiceOptions} options */
   constructor({ clusterJson, token, stream = "", maxBitrateKbps = 0, edgeOnly = false }) {
@@ -29,7 +32,10 @@ export class FogrelayService extends EventEmitter {
     }
     const module = new WebAssembly.Module(readFileSync(join(__dirname, "player.wasm")));
     this.#module = new PlayerModule(module, (message) => this.#handleMessage(message));
-    this.#server = new StreamServer(() => this.#postMessage({ type: "restartMedia" }));
+    this.#server = new StreamServer(() => {
+      this.#postMessage({ type: "setSuspended", isSuspended: false });
+      this.#postMessage({ type: "restartMedia" });
+    });
     this.#postMessage({
       type: "start",
       isService: true,
@@ -70,6 +76,16 @@ export class FogrelayService extends EventEmitter {
     setTimeout(() => this.#sockets.closeSockets(), CLOSE_DELAY_MS);
   }
 
+  /** A reader that stays on the CDN must not get the stream a second time over its line. */
+  #suspendUnlessReopened() {
+    const handleTimeout = () => {
+      const isAbandoned = this.#server.hasReaderLeft() && this.#server.overflowUrls.length === 0;
+      if (isAbandoned) this.#postMessage({ type: "setSuspended", isSuspended: true });
+    };
+    clearTimeout(this.#reopenTimer);
+    this.#reopenTimer = setTimeout(handleTimeout, REOPEN_TIMEOUT_MS).unref();
+  }
+
   /** @param {PageMessage} message */
   #postMessage(message) {
     if (!this.#isDestroyed) this.#module.handlePageMessage(message);
@@ -85,7 +101,9 @@ export class FogrelayService extends EventEmitter {
     } else if (message.type === "streamData") {
       this.#server.writeBytes(message.bytes);
     } else if (message.type === "status") {
-      this.#server.overflowUrls = (message.interruption && message.overflowUrls) || [];
+      const urls = message.overflowUrls ?? [];
+      if (urls.length === 0 && this.#server.overflowUrls.length > 0) this.#suspendUnlessReopened();
+      this.#server.setOverflowUrls(urls);
     } else if (message.type === "event") {
       if (message.name === "skip") this.#statistics.skippedCount++;
       if (message.name === "play") {

@@ -7,6 +7,7 @@ import { findWorkingUrl } from "./url_probe.js";
 /** @import {AddressInfo} from "net" */
 
 const MAX_QUEUE_SIZE = 16 << 20;
+const HEAD_TIMEOUT_MS = 2000; // Until its first bytes, or this time, a reader can still be redirected.
 // The path is the credential, so a web app of any origin that knows it may read the stream.
 const HEADERS = { "Access-Control-Allow-Origin": "*", "Cache-Control": "no-store", Connection: "close" };
 
@@ -20,8 +21,9 @@ export class StreamServer {
   /** @type {ServerResponse | undefined} */
   #reader;
   #restartStream;
+  #hasRedirected = false;
 
-  /** @param {() => void} restartStream Makes the next bytes start at a keyframe. */
+  /** @param {() => void} restartStream Runs for each new reader, whose bytes must start at a keyframe. */
   constructor(restartStream) {
     this.#restartStream = restartStream;
     this.url = new Promise((resolve, reject) => {
@@ -39,10 +41,32 @@ export class StreamServer {
     else this.#reader?.write(Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length));
   }
 
+  /** @param {string[]} urls */
+  setOverflowUrls(urls) {
+    this.overflowUrls = urls;
+    if (urls.length === 0 || !this.#reader || this.#reader.headersSent) return;
+    this.#redirectToCdn(this.#reader);
+    this.#reader = undefined;
+  }
+
+  /** True if the latest request has gone to the CDN, and no earlier reader remains. */
+  hasReaderLeft() {
+    return this.#hasRedirected && (this.#reader?.socket?.destroyed ?? true);
+  }
+
   closeServer() {
     this.#reader?.socket?.destroy();
     const closeListener = () => this.#server.close();
     this.url.then(closeListener, () => {});
+  }
+
+  /** @param {ServerResponse} response */
+  #redirectToCdn(response) {
+    this.#hasRedirected = true;
+    void findWorkingUrl(this.overflowUrls).then((url) => {
+      response.writeHead(302, { ...HEADERS, Location: url });
+      response.end();
+    });
   }
 
   /**
@@ -54,16 +78,16 @@ export class StreamServer {
     if (path.length !== this.#path.length || !timingSafeEqual(path, this.#path)) {
       response.writeHead(404, { Connection: "close" });
     } else if (this.overflowUrls.length > 0) {
-      return void findWorkingUrl(this.overflowUrls).then((url) => {
-        response.writeHead(302, { ...HEADERS, Location: url });
-        response.end();
-      });
+      return this.#redirectToCdn(response);
     } else {
-      response.writeHead(200, { ...HEADERS, "Content-Type": "video/mp2t" });
+      for (const [name, value] of Object.entries({ ...HEADERS, "Content-Type": "video/mp2t" })) {
+        response.setHeader(name, value);
+      }
       if (request.method === "GET") {
         this.#reader?.socket?.destroy();
         this.#reader = response;
-        response.flushHeaders();
+        this.#hasRedirected = false;
+        setTimeout(() => this.#reader === response && response.flushHeaders(), HEAD_TIMEOUT_MS).unref();
         return this.#restartStream();
       }
     }

@@ -33,7 +33,10 @@ class PageOutput final : public PlayerOutput {
   }
   void handle_suspension();  // See Player::set_suspended.
   // Outputs MPEG-TS instead of segments. Call it before the first chunk.
-  void select_transport_stream() { cursor_.emplace(); }
+  void select_transport_stream() {
+    cursor_.emplace();
+    messages_.enable_join_timeout();
+  }
   // Outputs a CMAF stream's objects on request instead of segments. Call it before the first chunk.
   void select_gateway(Duration cdn_timeout, Duration cdn_delay) {
     gateway_.emplace(now_, cdn_timeout, cdn_delay);

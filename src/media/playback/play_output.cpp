@@ -26,6 +26,7 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
     : exits_on_denial_(!options.listen_address && !options.is_token_renewable),
       messages_(options.edge_names) {
   messages_.set_cdn_fallback(options.cdn_fallback);
+  messages_.enable_join_timeout();
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
     server_.emplace(*options.listen_address, options.max_rate, options.cdn, options.device_policy,

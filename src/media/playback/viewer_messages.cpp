@@ -15,6 +15,7 @@ namespace {
 constexpr Duration denial_timeout = 3s;
 constexpr Duration silence_timeout = 3s;
 constexpr Duration overflow_delay = 500ms;
+constexpr Duration join_timeout = 1s;
 constexpr std::size_t max_listed_edge_count = 4;
 
 // `detail` is that of PlayerNotice::access_denied.
@@ -82,6 +83,8 @@ void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::stri
   std::string message = describe_notice(notice, detail);
   auto level = spdlog::level::warn;
   std::string log_suffix;
+  if (notice != PlayerNotice::servers_unreachable && std::exchange(is_joining_, false))
+    playlist_time_ = infinite_future;
   if (notice == PlayerNotice::waiting) {
     is_waiting_ = true;
     overflow_url_ = is_http_url(detail) ? detail : "";
@@ -157,9 +160,10 @@ void ViewerMessages::handle_timeout(TimePoint now) {
       interruptions_.contains(Cause::ended)
           ? are_servers_unreachable_
           : interruptions_.contains(Cause::silence) && now - chunk_time_ >= silence_timeout;
-  playlist_time_ = needs_playlist && !fallback_.playlist_urls.empty()
-                       ? std::min(playlist_time_, now + fallback_.delay)
-                       : infinite_future;
+  playlist_time_ =
+      (needs_playlist || is_joining_) && !fallback_.playlist_urls.empty()
+          ? std::min(playlist_time_, now + (is_joining_ ? join_timeout : fallback_.delay))
+          : infinite_future;
   if (now < silence_deadline_) {
     return;
   }

@@ -19,6 +19,9 @@ class ViewerMessages {
                               "the token file, or restart fogrelay play with it.");
 
   void set_cdn_fallback(CdnFallback fallback) { fallback_ = std::move(fallback); }
+  // Offers the public URLs if no edge has answered the first join within a second. A page's
+  // handshakes can take longer.
+  void enable_join_timeout() { is_joining_ = true; }
   void handle_chunk(TimePoint now, const PlayedChunk& chunk = {});
   void handle_held_chunk(TimePoint now);  // See PlayerOutput::report_held_chunk.
   void handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
@@ -69,6 +72,7 @@ class ViewerMessages {
   TimePoint silence_deadline_ = infinite_future;
   TimePoint denial_deadline_ = infinite_future;
   bool is_denial_final_ = false;  // Of the latest denial.
+  bool is_joining_ = false;
   bool is_waiting_ = false;
   bool are_servers_unreachable_ = false;
   bool is_stopped_ = false;  // The next chunk is announced.

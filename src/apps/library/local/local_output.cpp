@@ -43,6 +43,7 @@ LocalOutput::LocalOutput(boost::asio::io_context& context, const LocalOutputOpti
   static std::once_flag flag;
   std::call_once(flag, enable_audio_passthrough);
   messages_.set_cdn_fallback(options.cdn_fallback);
+  messages_.enable_join_timeout();
   hls_.set_redirect_sender(std::bind_front(&LocalOutput::redirect_to_cdn, this));
 }
 

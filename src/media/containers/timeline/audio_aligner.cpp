@@ -74,6 +74,16 @@ AudioConfig AudioAligner::get_input_config() const {
   return repeated_config_.value_or(last_config_);
 }
 
+std::uint64_t AudioAligner::get_history_tag() const {
+  if (idle_duration_ > start_timeout) {
+    const AudioConfig config = output_config_.value_or(AudioConfig{});
+    const auto [first_byte, second_byte] = config.to_audio_specific_config();
+    return config == AudioConfig{} ? 0 : (std::uint64_t{first_byte} << 8) | second_byte;
+  }
+  const std::int64_t skew = subtract_timestamps(offset_, clock_.get_offset());
+  return has_own_time_base_ ? static_cast<std::uint64_t>(skew) : 0;
+}
+
 void AudioAligner::set_output_config(AudioConfig config, std::int64_t time) {
   if (config != output_config_) {
     end_sample_index_ =
@@ -161,6 +171,7 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
 
   if (std::abs(gap) <= tolerance) {
     offset_ = clock_.get_offset();
+    has_own_time_base_ = false;
     return Action::output_frame;
   }
   if (is_aligned_ && std::abs(own_gap) <= tolerance &&
@@ -184,6 +195,7 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
     return Action::output_silence;
   }
   offset_ -= std::abs(own_gap) > tolerance ? own_gap : 0;
+  has_own_time_base_ = true;
   return Action::output_frame;
 }
 

@@ -39,6 +39,10 @@ class AudioAligner {
   // The configuration of the latest input.
   [[nodiscard]] AudioConfig get_input_config() const;
 
+  // Identifies the state that a later start would not reproduce, or is 0: the offset of a stream
+  // with a time base of its own, and the configuration of the silence that replaces a stopped one.
+  [[nodiscard]] std::uint64_t get_history_tag() const;
+
   // Input with another configuration is transcoded. The first call starts the output at `time`.
   void set_output_config(AudioConfig config, std::int64_t time);
   // With AudioTiming::encoder, the output restarts on the grid, from `time` on.
@@ -81,8 +85,9 @@ class AudioAligner {
   std::int64_t start_time_ = 0;
   std::int64_t end_sample_index_ = 0;  // Counts from `start_time_`.
   std::int64_t offset_ = 0;            // The timeline's time minus the stream's.
-  bool is_aligned_ = false;            // The last action was to output a frame.
-  bool is_playing_ = false;            // The output ends with an input frame, and not with silence.
+  bool has_own_time_base_ = false;
+  bool is_aligned_ = false;  // The last action was to output a frame.
+  bool is_playing_ = false;  // The output ends with an input frame, and not with silence.
 };
 
 }  // namespace fogrelay::containers

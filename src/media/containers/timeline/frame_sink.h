@@ -78,6 +78,8 @@ struct FrameGroup {
   std::vector<std::vector<AudioFrame>> audio;  // Indexed like TrackSet::audio.
   bool precedes_keyframe = false;
   Duration capture_time{};  // Since the Unix epoch.
+  // Not 0 if the audio depends on input of any age. Timelines with equal audio have equal values.
+  std::uint64_t audio_history_tag = 0;
 };
 
 class FrameSink {

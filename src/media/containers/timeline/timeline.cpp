@@ -230,7 +230,9 @@ void Timeline::output_frames(bool is_flushing) {
                      .precedes_keyframe = precedes_keyframe,
                      .capture_time = frame.capture_time};
     for (const AudioTrack& track : tracks_->audio) {
-      group.audio.push_back(audio_streams_.at(track.pid).aligner.take_frames());
+      AudioAligner& aligner = audio_streams_.at(track.pid).aligner;
+      group.audio.push_back(aligner.take_frames());
+      group.audio_history_tag = (group.audio_history_tag * 31) + aligner.get_history_tag();
     }
     sink_.add_frames(group);
     for (const SpliceCue& cue : frame.cues) sink_.add_cue(cue);

@@ -18,6 +18,10 @@ constexpr Duration max_capture_lag = 2s;
 // The restart interval and pre-roll of ReproducibleTranscoder, and the window of AudioGrid.
 constexpr Duration audio_dependency_duration = 9s;
 
+std::uint64_t hash_audio_history(const containers::FrameGroup& group) {
+  return group.audio_history_tag == 0 ? 0 : hash_stripe(to_big_endian(group.audio_history_tag)) | 1;
+}
+
 }  // namespace
 
 void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
@@ -77,7 +81,7 @@ SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) 
     return is_segment_open_ && !is_segment_hidden_ ? Action::extend_segment : Action::discard_frame;
   }
   segment_dts_ = group.video.dts;
-  if (is_segment_open_) segment_->name_tag = name_tag_;
+  if (is_segment_open_) segment_->name_tag = name_tag_ ^ hash_audio_history(group);
   return is_segment_open_ && !is_segment_hidden_ ? Action::start_segment : Action::discard_frame;
 }
 

@@ -20,7 +20,7 @@ struct SegmentStart {
   std::uint64_t discontinuity_sequence = 0;
   std::int64_t time_shift = 0;  // The timeline's time minus that of the frames, in ticks.
   Duration wall_time_offset{};  // The date of a frame minus its shifted DTS.
-  // Not 0 if the media depends on lost chunks. It identifies them, and is part of the names.
+  // Not 0 if the media depends on lost chunks or on the packager's start. It is part of the names.
   std::uint64_t name_tag = 0;
 };
 

@@ -35,6 +35,7 @@ struct Encoder {
       [this](const InputData& input) { std::ranges::copy(input.cues, std::back_inserter(cues)); }};
   // One audio stream for each, whose frames contain the code. Empty: one stream without a language.
   std::vector<std::string> languages;
+  Bytes audio_frame = containers::adts_frame;  // Without `languages`.
   bool has_splice_stream = false;
   bool starts_break = false;  // These two apply to its next frame.
   bool ends_break = false;
@@ -77,7 +78,7 @@ struct Encoder {
   }
 
   Bytes build_audio(std::int64_t pts) {
-    if (languages.empty()) return builder.build_audio(pts);
+    if (languages.empty()) return builder.build_audio(pts, audio_frame);
     Bytes packets;
     builder.audio_pid = 0x100;
     for (const std::string& language : languages) {
@@ -624,6 +625,29 @@ TEST_P(LadderServiceTest, IrregularAudioDoesNotDependOnThePackagersStart) {
   expect_equal_audio("absence");
   map_audio_pts = [](std::int64_t pts) { return pts + 700; };
   expect_equal_audio("step");
+}
+
+TEST_P(LadderServiceTest, AudioWithItsOwnTimeBaseGivesNoNameOtherMedia) {
+  map_audio_pts = [](std::int64_t pts) { return pts + (600 * containers::ticks_per_second); };
+  run_for(37s);
+  start_packager();
+  replay_log(1, 31s, /*has_loss=*/true);
+  run_for(2s);
+  EXPECT_GE(read_positions("0/", 1).size(), 6);
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+}
+
+TEST_P(LadderServiceTest, SilenceOfAnUnknownSampleRateGivesNoNameOtherMedia) {
+  for (Encoder& encoder : encoders) encoder.audio_frame[2] = 0x58;  // 24 kHz.
+  audio_frame_ticks = 3840;
+  run_for(10s);
+  map_audio_pts = [](std::int64_t) { return std::nullopt; };
+  run_for(37s);
+  start_packager();
+  replay_log(1, 32s, /*has_loss=*/true);
+  run_for(2s);
+  EXPECT_GE(read_positions("0/", 1).size(), 6);
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
 }
 
 TEST_P(LadderServiceTest, DriftingAudioDoesNotDependOnThePackagersStart) {

@@ -148,6 +148,17 @@ TEST_F(CdnOfferTest, BreakOffersThePublicUrlsOnlyWhileNoEdgeAnswers) {
   EXPECT_THAT(list_later_urls(TimePoint{40s}), testing::IsEmpty());
 }
 
+TEST(ViewerMessagesTest, UnansweredJoinOffersThePublicUrlsAfterASecond) {
+  ViewerMessages messages({});
+  messages.set_cdn_fallback({.playlist_urls = {"https://public/"}, .delay = 8s});
+  messages.enable_join_timeout();
+  messages.handle_timeout(TimePoint{0s});
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{999ms}), std::nullopt);
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{1s}), "https://public/");
+  messages.handle_notice(TimePoint{2s}, PlayerNotice::admitted, "");
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{2s}), std::nullopt);
+}
+
 TEST(ViewerMessagesTest, CmafRecordsAreNotParsedAsMpegTs) {
   containers::TsBuilder builder;
   ViewerMessages messages({});
