@@ -7,18 +7,20 @@ import json
 import re
 import shutil
 import socket
+import ssl
 import time
 from pathlib import Path
 
 import pytest
 from cdn import fetch_url
+from cluster import wait_for_log
 from cmaf_sources import Gateway, Source
 from library_example import build_with_cmake, install_library
 from local_player import HTTP_OPENER, LocalPlayer, install_node_example
 from media_streams import start_http_player
 from operator_commands import Operator
 from processes import run_command, wait_until
-from test_cmaf import SMALL_CLUSTER, start_ffmpeg_dash
+from test_cmaf import SMALL_CLUSTER, create_certificate, start_ffmpeg_dash
 from test_cmaf_fallback import kill_servers, start_cdn, start_live_cluster
 from test_home_gateway import PUBLIC_KEY_TABLE, HomeGateway, LoginService
 from test_library_url import send_request
@@ -74,17 +76,27 @@ def test_failing_playlist_url_gives_way_to_the_backup(
     wait_until(lambda: send_request(player.url) == (302, backup_url), "the backup")
 
 
-def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source) -> None:
+def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source, tmp_path) -> None:
     """The CDN's video has another size than the cluster's, so each frame shows its source."""
     options = f"-f hls -method PUT -hls_time 1.92 -hls_segment_type fmp4 {source.url}/live.m3u8"
     source.start_ffmpeg(options.split())
-    settings = ["--set", f"cdn_playlist_url={source.url}/absent.m3u8"]
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*create_certificate(tmp_path))
+    untrusted_cdn = start_cdn(source)
+    untrusted_cdn.socket = context.wrap_socket(
+        untrusted_cdn.socket, server_side=True, do_handshake_on_connect=False
+    )
+    settings = [
+        "--set",
+        f"cdn_playlist_url=https://127.0.0.1:{untrusted_cdn.server_port}/live.m3u8",
+    ]
     settings += ["--set", f"backup_cdn_playlist_url={source.url}/live.m3u8"]
     cluster = start_cluster(*TS_CLUSTER, *settings)
     player, operator = start_http_player(cluster), Operator(cluster)
     recording_path = cluster.directory / "recording.ts"
     command = ["curl", "--noproxy", "*", "-sNo", recording_path, f"{player.url}stream.ts"]
     cluster.pool.start_process("curl", command)
+    wait_until(lambda: recording_path.exists() and recording_path.stat().st_size > 200_000, "video")
 
     def get_hls_width() -> str:
         names = re.findall(rb"init/\S+mp4", fetch_url(player.url + "hls/media.m3u8").body)
@@ -98,6 +110,7 @@ def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source)
     own_width = get_hls_width()
     operator.send_control("set-rollout", 0)
     wait_until(lambda: get_hls_width() == "320", "the CDN's video", 60)
+    assert "the CDN's URL 1: opening the playlist failed" in player.read_log()
     operator.send_control("reset-rollout")
     wait_until(lambda: get_hls_width() == own_width, "the return", 60)
 
@@ -108,6 +121,35 @@ def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source)
 
     expected_widths = [own_width, "320", own_width]
     wait_until(lambda: list_recorded_widths() == expected_widths, "both sources in stream.ts")
+
+
+@pytest.mark.slow
+def test_stream_pauses_while_a_redirected_client_stays_on_the_cdn(
+    start_cluster, source, library_command, tmp_path
+) -> None:
+    cluster = start_cluster(*TS_CLUSTER, "--set", f"cdn_playlist_url={source.url}/live.m3u8")
+    operator = Operator(cluster)
+    operator.send_control("freeze-joins")
+    gateway = Gateway(cluster, expects_chunks=False)
+    commands = [library_command, ["node", install_node_example(tmp_path)]]
+    players = [LocalPlayer(cluster, command) for command in commands]
+    urls = [f"{gateway.url}/stream.m3u8", *(player.url for player in players)]
+    for url in urls:
+        wait_until(lambda url=url: send_request(url)[0] in (302, 307), "the redirect")
+    operator.send_control("resume-joins")
+
+    def list_played_counts(player: LocalPlayer) -> list[int]:
+        return [statistics["played"] for statistics in player.list_statistics()]
+
+    def has_paused(player: LocalPlayer) -> bool:
+        counts = list_played_counts(player)
+        return len(counts) > 5 and counts[-5] == counts[-1] > 0
+
+    wait_for_log(gateway.process, "does not carry it twice", timeout_s=60)
+    wait_until(lambda: all(map(has_paused, players)), "the pauses", 60)
+    for url in urls:
+        wait_until(lambda url=url: send_request(url)[0] == 200, "the stream")
+    wait_until(lambda: not any(map(has_paused, players)), "the returns")
 
 
 @pytest.mark.parametrize("fault", ["rollout", "outage"])

@@ -91,6 +91,15 @@ TEST_F(PageOutputTest, AFrameWhoseEndNoChunkConfirmsIsOmittedBeforeASkip) {
   EXPECT_FALSE(has_frame(9));
 }
 
+TEST_F(PageOutputTest, MpegTsOfAMatchEndsOnAWholeFrameAndTheNextStartsAtItsKeyframe) {
+  output.select_transport_stream();
+  play_frames(0, 9);
+  output.report_notice(PlayerNotice::ended, "");
+  play_frames(99, 102);
+  EXPECT_TRUE(has_frame(8) && has_frame(100));
+  EXPECT_FALSE(has_frame(9) || has_frame(99));
+}
+
 TEST_F(PageOutputTest, CmafStreamIsAnError) {
   output.play_chunk({.format = TrackFormat::cmaf});
   EXPECT_EQ(get_last_message()["type"], "error");

@@ -628,10 +628,16 @@ TEST_P(LadderServiceTest, IrregularAudioDoesNotDependOnThePackagersStart) {
 }
 
 TEST_P(LadderServiceTest, AudioWithItsOwnTimeBaseGivesNoNameOtherMedia) {
-  map_audio_pts = [](std::int64_t pts) { return pts + (600 * containers::ticks_per_second); };
+  std::int64_t skew = 600 * containers::ticks_per_second;
+  map_audio_pts = [&](std::int64_t pts) {
+    for (Encoder& encoder : encoders) encoder.audio_frame.back() = 1 + (pts / 1920 % 200);
+    return pts + skew;
+  };
+  run_for(5s);
+  skew += 96'000;  // Only the first packager keeps the offset from before this step.
   run_for(37s);
   start_packager();
-  replay_log(1, 31s, /*has_loss=*/true);
+  replay_log(1, 32s, /*has_loss=*/true);
   run_for(2s);
   EXPECT_GE(read_positions("0/", 1).size(), 6);
   EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
