@@ -25,8 +25,7 @@ discontinuous epoch, which every packager sees. The audio restarts there, so onl
 **Cost.** A client that changes its packager within the tagged time sees other URIs for listed segments, which HLS forbids. The truncated segment
 before the loss already had that effect. A packager that [only lags](packager-skips-available-chunks.md) tags nothing.
 
-**Not covered.** A new packager cannot know the offset of audio that has a time base of its own, or the sample rate of a track that has been silent for
-32 s.
+Audio with a time base of its own, or that has stopped, has [a later fix](packager-audio-depends-on-start.md).
 
 **Tests.** `LadderServiceTest.AudioThatDependsOnAPackagersLossHasOtherNames`, `ALossBeforeADiscontinuityGivesNoNameOtherMedia`,
 `PackagersWithTheSameLossServeEachOthersHintedParts` and `test_converted_audio_is_equal_after_the_origin_loses_what_one_packager_lacks`.

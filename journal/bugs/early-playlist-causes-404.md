@@ -6,8 +6,10 @@ Status: open. Area: CMAF.
 that requests each segment as soon as the gateway lists it gets status 404 for all. A lead of 0.5 s works. Release 0.4.0 delivered nothing from this
 source.
 
-**Cause.** Not traced. The origin relays the playlist while its own requests for the segment still get status 404.
+**Cause,** by reading. After 1.5 s of status 404, `MediaDownload` cancels the object, so that gateways use their CDN. It announces it again 1.5 s after the
+file has appeared.
 
-**Suggested fix,** not attempted. Let the gateway hold a request for a listed segment while the origin retries it.
+**Suggested fix,** not attempted. A gateway without a CDN could hold the request, but a cancellation does not say whether the origin still retries.
+It also ends hinted parts, which must fail at once. The record needs that flag.
 
 **Test.** None.

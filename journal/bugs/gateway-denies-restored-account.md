@@ -1,13 +1,12 @@
 # A home gateway refuses a restored account once.
 
-Status: open. Area: Access.
+Status: fixed. Area: Access.
 
 **Found by** a tester. The first request 20 s after `restore-accounts` got status 401, and a retry 1 s later worked.
 
 **Cause.** `AccountChecker` stops checking an account 15 s after its last request, and keeps the verdict.
 
-**Why it stays.** Expiring the verdict would admit a revoked device after each pause until the next check, and for as long as no scheduler answers. No fix was attempted.
+**Fix.** A request that an earlier verdict would refuse waits for a new check, for at most 2.5 s. An account is checked at most once a second.
+Expiring the verdict would have admitted a revoked device after each pause.
 
-**Left to try.** Hold the request until a new check has ended.
-
-**Test.** None.
+**Test.** `test_first_request_of_a_restored_account_is_accepted`.

@@ -19,4 +19,9 @@ The second works, but is not in the product. The player must read the CDN's play
 media sequence number, so it needs an HTTPS client. It cannot compute the number, because the origin sends its periods
 only to packagers. Its timestamps differ from the packager's too, and alternate audio playlists need the same treatment.
 
+Since then, a client of `play` that was playing before the wait [gets the CDN's video from the player](../cdn-feed.md), and returns. A new client could
+get the same in place of the redirect, but the redirect to the overflow URL is documented, and apps read that URL from it. The player
+[pauses the stream](../one-stream-per-line.md) while such a client stays on the CDN. The library's media player and the Node.js service's reader have
+the same limit, and no such feed.
+
 **Test.** `test_redirected_client_leaves_the_cdn_after_the_admission` is expected to fail.

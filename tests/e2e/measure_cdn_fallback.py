@@ -40,6 +40,7 @@ PACKAGER_OPTIONS = {
 }
 LISTEN_ADDRESS = "127.0.0.1:8080"
 INPUT_URL = "udp://127.0.0.1:5000"
+CLIP_DURATION_S = 32
 NARROW_LINE_RATIO = 1.5
 WIDE_LINE_RATIO = 12.5
 FINAL_DURATION_S = 20  # At the end of a run, in which the viewer should have left the CDN.
@@ -124,7 +125,7 @@ class Cell:
 
     def add_viewer(self, client: str, line_ratio: float) -> Viewer:
         home = self.internet.add_home()
-        rate_kbps = round(line_ratio * (self.options.rate_kbps + (0 if self.is_cmaf else 200)))
+        rate_kbps = round(line_ratio * self.options.rate_kbps)
         home.router.run_script(
             f"tc qdisc add dev lan root tbf rate {rate_kbps}kbit burst 16k latency 100ms"
         )
@@ -186,9 +187,11 @@ def prepare_programs(options: argparse.Namespace) -> None:
     directory, rate = options.directory, f"{options.rate_kbps}k"
     options.clip_path = directory / "clip.mp4"
     arguments = "-f lavfi -i testsrc2=size=640x360:rate=25,noise=alls=30:allf=t -f lavfi -i sine"
-    arguments += " -t 32 -c:v libx264 -preset ultrafast -g 50 -sc_threshold 0 -c:a aac -ar 48000"
+    arguments += f" -t {CLIP_DURATION_S} -c:v libx264 -preset ultrafast -g 50 -sc_threshold 0"
+    arguments += " -c:a aac -ar 48000"
     arguments += f" -b:a 64k -b:v {rate} -maxrate {rate} -bufsize {options.rate_kbps // 4}k"
     run_command("ffmpeg", *arguments.split(), options.clip_path, timeout_s=300)
+    options.rate_kbps = round(options.clip_path.stat().st_size / 125 / CLIP_DURATION_S)
     build_with_cmake(install_library(directory / "prefix"), directory / "example")
     install_node_example(directory)
 
@@ -197,7 +200,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--formats", nargs="+", choices=CLIENTS, default=list(CLIENTS))
     parser.add_argument("--conditions", nargs="+", choices=CONDITIONS, default=CONDITIONS)
-    parser.add_argument("--rate-kbps", type=int, default=4000)
+    parser.add_argument("--rate-kbps", type=int, default=4000, help="the encoder's target")
     parser.add_argument("--fog-count", type=int, default=0)
     parser.add_argument("--duration-s", type=int, default=80, help="after any outage")
     parser.add_argument("--outage-s", type=int, default=900, help="of long-outage")
@@ -208,6 +211,7 @@ def main() -> None:
         options.directory = options.directory or Path(directory)
         options.directory.mkdir(exist_ok=True)
         prepare_programs(options)
+        print(f"The stream has {options.rate_kbps} kbps.\n")
         print(
             "| Format | Condition | Client | Start (s) | Stall (s) | Reopened "
             f"| CDN segments in the last {FINAL_DURATION_S} s | Line load then (streams) |"

@@ -4,6 +4,9 @@ import time
 
 import pytest
 from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
+from cmaf_sources import Source
+from library_example import build_with_cmake, install_library
+from local_player import LocalPlayer, list_decoded_frames
 from media_streams import FFMPEG, start_http_player
 from open_bugs import OpenBugError
 from operator_commands import Operator
@@ -31,3 +34,21 @@ def test_redirected_client_leaves_the_cdn_after_the_admission(start_cluster):
     assert ffmpeg.poll() is None
     if log_path.stat().st_size > log_size:
         raise OpenBugError("FFmpeg still sends requests to the CDN")
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="journal/cdn-feed.md")
+def test_media_player_of_the_library_continues_from_the_cdn(start_cluster, pool, tmp_path) -> None:
+    example_path = build_with_cmake(install_library(tmp_path / "prefix"), tmp_path / "example")
+    with Source(pool) as cdn:
+        cdn.start_ffmpeg(f"-f hls -method PUT -hls_time 1.92 {cdn.url}/live.m3u8".split())
+        cluster = start_cluster(*CLUSTER_OPTIONS, "--set", f"cdn_playlist_url={cdn.url}/live.m3u8")
+        player = LocalPlayer(cluster, [example_path.with_name("serve_stream")])
+        wait_until(lambda: fetch_url(player.url).status == 200, "the player's playlist")
+        decoder = player.start_decoder(10**6)
+        cluster.kill_member(cluster.get_members("edge")[0])
+        wait_until(lambda: fetch_url(player.url).status == 307, "the outage")
+        frame_count = len(list_decoded_frames(decoder))
+        time.sleep(12)
+        cdn.shutdown()
+    if len(list_decoded_frames(decoder)) < frame_count + 200:
+        raise OpenBugError("the media player gets no frames in the outage")

@@ -90,7 +90,7 @@ void CdnProxy::find_working_url(std::vector<std::string> urls,
   });
 }
 
-void CdnProxy::probe_url(std::shared_ptr<UrlSearch> search, std::size_t index) {
+void CdnProxy::probe_url(const std::shared_ptr<UrlSearch>& search, std::size_t index) {
   const auto handle_end = [this, search, index](const std::string& /*error*/) {
     const unsigned status = std::exchange(search->status, 0);
     const bool has_failed = status == 0 || status >= 400;

@@ -69,7 +69,7 @@ class CdnProxy final : public CdnForwarder {
   void run_requests(const std::stop_token& stop_token);
   [[nodiscard]] std::vector<std::string> list_origins(const CdnRoute& route) const;
   [[nodiscard]] TimePoint get_failure_time(const std::string& url) const;
-  void probe_url(std::shared_ptr<UrlSearch> search, std::size_t index);
+  void probe_url(const std::shared_ptr<UrlSearch>& search, std::size_t index);
   [[nodiscard]] TimePoint pace_body(bool is_media, std::size_t size);
   void record_version(const std::string& name, std::string_view playlist);
 
