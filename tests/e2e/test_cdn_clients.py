@@ -123,6 +123,16 @@ def test_playing_clients_continue_from_the_cdn_and_return(start_cluster, source,
     wait_until(lambda: list_recorded_widths() == expected_widths, "both sources in stream.ts")
 
 
+def test_playing_client_gets_no_ended_playlist_from_the_cdn(start_cluster, source) -> None:
+    source.start_ffmpeg(f"-t 2 -f hls -method PUT {source.url}/live.m3u8".split())
+    wait_until(lambda: any(b"ENDLIST" in text for text in list(source.manifests)), "the end")
+    cluster = start_cluster(*TS_CLUSTER, "--set", f"cdn_playlist_url={source.url}/live.m3u8")
+    player = start_http_player(cluster)
+    with HTTP_OPENER.open(f"{player.url}stream.ts", timeout=30):
+        Operator(cluster).send_control("set-rollout", 0)
+        wait_for_log(player.process, "the playlist has ended")
+
+
 @pytest.mark.slow
 def test_stream_pauses_while_a_redirected_client_stays_on_the_cdn(
     start_cluster, source, library_command, tmp_path

@@ -130,7 +130,7 @@ def test_native_page_plays_a_limited_rendition_from_the_second_cdn(start_cluster
     }
     kill_edges(cluster)
     player = start_http_player(cluster, stream="main", **settings)
-    assert wait_for_overflow_url(player) == url + "main/absent.m3u8"
+    assert wait_for_overflow_url(player) == url + "main/index.m3u8"
     browser.open_player_page(player.url)
     wait_for_frames(browser, 100)
     log = (cluster.directory / "nginx/access.log").read_text()

@@ -49,6 +49,8 @@ class HlsReader {
     check_ffmpeg_result(
         get_ffmpeg().avformat_open_input(&context_, url.c_str(), nullptr, options.get_dictionary()),
         "opening the playlist");
+    // In a break, the CDN may still have the previous match.
+    if (context_->duration != AV_NOPTS_VALUE) throw std::runtime_error("the playlist has ended");
     check_ffmpeg_result(get_ffmpeg().avformat_find_stream_info(context_, nullptr),
                         "reading a segment");
     for (AVStream* stream : std::span{context_->streams, context_->nb_streams})

@@ -126,25 +126,26 @@ void PlaybackServer::end_match() {
 }
 
 void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages) {
-  server_.post([this, message = messages.get_last_message(),
-                interruption = messages.get_interruption(),
-                overflow_url = messages.get_overflow_url(now),
-                overflow_urls = messages.list_overflow_urls(now),
-                cdn_max_rate = messages.get_cdn_max_rate(),
-                is_denied = messages.is_denial_final()] {
-    gateway_.set_denied(is_denied);
-    status_.overflow_urls = overflow_urls;
-    status_.cdn_max_rate = cdn_max_rate;
-    const Bitrate line_limit = subscription_policy_.get_cdn_rate_limit();
-    const bool is_line_shared = line_limit != Bitrate{};
-    cdn_proxy_.set_max_rate(is_line_shared ? line_limit : cdn_max_rate, is_line_shared);
-    status_.message = message;
-    status_.interruption = interruption;
-    status_.overflow_url = overflow_url.value_or("");
-    update_cdn_feed();
-    hls_service_.set_admission_wait(
-        overflow_url ? std::optional(AdmissionWait{interruption, *overflow_url}) : std::nullopt);
-  });
+  server_.post(
+      [this, message = messages.get_last_message(), interruption = messages.get_interruption(),
+       cause = messages.get_interruption_cause(), overflow_url = messages.get_overflow_url(now),
+       overflow_urls = messages.list_overflow_urls(now), cdn_max_rate = messages.get_cdn_max_rate(),
+       is_denied = messages.is_denial_final()] {
+        gateway_.set_denied(is_denied);
+        status_.overflow_urls = overflow_urls;
+        status_.cdn_max_rate = cdn_max_rate;
+        const Bitrate line_limit = subscription_policy_.get_cdn_rate_limit();
+        const bool is_line_shared = line_limit != Bitrate{};
+        cdn_proxy_.set_max_rate(is_line_shared ? line_limit : cdn_max_rate, is_line_shared);
+        status_.message = message;
+        status_.interruption = interruption;
+        status_.interruption_cause = cause;
+        status_.overflow_url = overflow_url.value_or("");
+        update_cdn_feed();
+        hls_service_.set_admission_wait(
+            overflow_url ? std::optional(AdmissionWait{interruption, *overflow_url})
+                         : std::nullopt);
+      });
 }
 
 void PlaybackServer::update_cdn_feed() {
@@ -264,6 +265,7 @@ http::HttpResponse PlaybackServer::get_status_response() const {
       {"overflow_url", status_.overflow_url}, {"time_ms", posix::get_wall_time() / 1ms}};
   document["max_bitrate_kbps"] = status_.max_rate.bits_per_second / 1000;
   document["cdn_max_bitrate_kbps"] = status_.cdn_max_rate.bits_per_second / 1000;
+  document["interruption_cause"] = status_.interruption_cause;
   document["overflow_urls"] = status_.overflow_urls;
   if (format_ ? format_ == TrackFormat::cmaf : has_cdn_route_) {
     const cmaf_gateway::GatewayCounters& counters = gateway_.get_counters();

@@ -55,6 +55,7 @@ class PlaybackServer {
   struct Status {
     std::string message = "Connecting.";
     std::string interruption;
+    std::string_view interruption_cause;
     std::string overflow_url;
     std::vector<std::string> overflow_urls;
     Bitrate max_rate;

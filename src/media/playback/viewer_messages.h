@@ -42,7 +42,9 @@ class ViewerMessages {
   [[nodiscard]] std::vector<std::string> list_overflow_urls(TimePoint now) const;
   // The operator's present limit on the CDN. Zero: none.
   [[nodiscard]] Bitrate get_cdn_max_rate() const {
-    return interruptions_.contains(Cause::unreachable) ? fallback_.max_rate : Bitrate{};
+    const bool is_unanswered = is_joining_ && !fallback_.playlist_urls.empty();
+    return is_unanswered || interruptions_.contains(Cause::unreachable) ? fallback_.max_rate
+                                                                        : Bitrate{};
   }
   // True if an edge refused the token, and no other has accepted it within a timeout.
   [[nodiscard]] bool is_access_denied(TimePoint now) const { return now >= denial_deadline_; }
