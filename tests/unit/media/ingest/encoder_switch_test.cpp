@@ -77,7 +77,7 @@ TEST_F(EncoderSwitchTest, FailuresOfAHostAddUpAcrossItsConnections) {
   pipeline.set_default_encoder("192.0.2.70");
   for (int port = 1; port <= 8; ++port) {
     names[1] = fmt::format("SRT connection {0} from 192.0.2.70:{0}", port);
-    send_frames(port == 1 ? 20s : 9s, 2);
+    send_frames(port == 1 ? 20s : 13s, 2);
     if (port % 2 == 1) pipeline.remove_sender(names[1]);
     send_frames(1400ms, 1);
   }
