@@ -11,6 +11,9 @@ expired meanwhile, which added a gap. `find_abandoned_sequences`, whose cost gro
 **Fix.** All tracks share a limit of 80 searches a second, with a burst of 16. Beyond the burst, a track searches its gaps only after the term has published, and stores no late
 input until then, so the order is unchanged. A track's abandoned sequences are cached until its log changes.
 
+A delay of 0.5 s also came about 63 s after a partition, in two runs. That is when all tracks free their minute of input history, so each input now frees at most eight runs.
+The cause is inferred from the time, and that change was not measured.
+
 **Cost.** With 160 tracks, a gap in each delays the storage of late input by up to 2 s. Input that leaves the history of 60 s in that time is not stored.
 
 **Tests.** `ManyTracksTest.SuccessorStoresTheLateInputOfMoreGapsThanItSearchesAtItsStart` checks the deferred searches. No test bounds the time, and the overload was not repeated.

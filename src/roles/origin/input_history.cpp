@@ -10,6 +10,8 @@ namespace {
 
 // A connection can start inside a frame, and has no media time until the next one.
 constexpr Duration first_frame_timeout = 500ms;
+// For each input. After a long outage, a minute of all tracks expires at the same moment.
+constexpr std::size_t max_freed_run_count = 8;
 constexpr double max_clock_drift = 0.01;  // Of the encoder. It must not add up to a lag.
 constexpr Duration max_input_lag = 30s;  // An encoder's connection does not outlast a longer stall.
 
@@ -20,7 +22,9 @@ void InputHistory::add_input(TimePoint now, const InputData& input) {
   if (input.media_time) timed_run_ = runs_.back();
   const TimePoint min_arrival_time =
       retention_.poll_start_time(now) - get_max_chain_distance(config_);
-  while (runs_.front()->arrival_time < min_arrival_time) runs_.pop_front();
+  for (; runs_.front()->arrival_time < min_arrival_time; runs_.pop_front())
+    expired_runs_.push_back(std::move(runs_.front()));
+  expired_runs_.resize(expired_runs_.size() - std::min(expired_runs_.size(), max_freed_run_count));
 }
 
 Duration InputHistory::measure_lag(TimePoint now, const InputData& input) const {

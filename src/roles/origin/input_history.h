@@ -55,7 +55,8 @@ class InputHistory {
   const OriginConfig& config_;
   InputRetention retention_;
   std::deque<SharedRun> runs_;
-  SharedRun timed_run_;  // The last one with a media time, or null.
+  std::vector<SharedRun> expired_runs_;  // Not yet freed.
+  SharedRun timed_run_;                  // The last one with a media time, or null.
   TimePoint late_time_ = infinite_past;
   std::optional<ChainTail> awaited_tail_;
 };
