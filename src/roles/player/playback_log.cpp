@@ -191,6 +191,8 @@ void PlaybackLog::end_session(TimePoint overlap_end_time) {
   resume_sequences_ = released_sequences_;
   overlap_end_time_ = overlap_end_time;
   is_position_inherited_ = position_.is_set();
+  // The next session may have another track, and the skips before position_ are not its own.
+  if (position_.is_set()) late_end_ = position_;
   has_discontinuity_ |= !position_.is_set();
   pending_renditions_.clear();
   can_switch_ = is_in_gap_ = false;

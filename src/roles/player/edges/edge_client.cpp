@@ -37,7 +37,8 @@ constexpr Duration idle_close_timeout = 5s;       // Before the edge would time 
 constexpr Duration idle_handshake_timeout = 500ms;
 // A scheduler's handshake and answer, a subscription, and the first stripe.
 constexpr std::int64_t fog_search_round_trip_count = 4;
-constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
+constexpr std::int64_t max_retransmission_count = 2;  // That the age of an announcement allows for.
+constexpr double max_fog_search_ratio = 0.4;          // Of the playout deadline.
 
 bool reports_surge(const Reception& reception) {
   if (const auto* status = reception.find_message<EdgeStatus>()) return status->has_request_surge;
@@ -109,6 +110,12 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     // On a reliable path, the replies that precede it have waited too.
     const bool is_queued = edge.get_path().is_reliable() && edge.echo_time != infinite_past;
     rtt_estimate = std::max(rtt_estimate, is_queued ? now - edge.echo_time : edge.get_silence(now));
+  }
+  // Each retransmission on a reliable path delays it by another round trip.
+  if (!lease_.is_active() && edge.get_path().is_reliable() && edge.echo_time != infinite_past) {
+    rtt_estimate =
+        std::max(rtt_estimate,
+                 std::min(now - edge.echo_time, (1 + max_retransmission_count) * edge.get_rtt()));
   }
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;

@@ -105,6 +105,15 @@ TEST_F(PlaybackLogTest, LogsTheChunksBetweenSessionsIfAnotherTrackHasHadOnlyAGap
                                   "discontinuity 1:7"));
 }
 
+TEST_F(PlaybackLogTest, SkipOfAnEndedSessionIsLate) {
+  play_sequence(1, 4);
+  log.skip_chunk(stream, make_sequence(1, 5), {});
+  log.end_session(infinite_future);
+  index.add_epoch(2, make_sequence(1, 5));
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5"));
+}
+
 TEST_F(PlaybackLogTest, LogsNoChunkBetweenSessionsOnceAnotherTrackHasPlayed) {
   play_sequence(1, 4);
   log.end_session(infinite_future);
