@@ -84,7 +84,10 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
 
     # A standby takes over without etcd, once the leader has noticed the outage.
     leader = wait_for_leader(origins)
-    wait_until(lambda: all(origin.get_metrics()["origin_etcd_failing"] for origin in origins), "all reports")
+    wait_until(
+        lambda: all(origin.get_metrics()["origin_etcd_failing"] for origin in origins),
+        "all reports",
+    )
     wait_for_playback(players, 1)
     cluster.kill_member(leader)
     wait_for_playback(players, 2)

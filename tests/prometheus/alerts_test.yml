@@ -365,7 +365,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, job: fogrelay }
             exp_annotations:
-              summary: This origin cannot read etcd, so it cannot take over.
+              summary: This origin cannot read etcd, so a takeover can fail.
   - interval: 5s
     input_series:
       - { series: 'fogrelay_origin_etcd_failing{job="fogrelay"}', values: 0x48 }

@@ -264,9 +264,10 @@ void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
       continue;
     }
     record_durable_chunk(segment_id, chunk_id);
-    if (moved_contents != nullptr &&
-        ((*moved_contents)[chunk_id.track_id] -= chunk_id.sequence.value).empty())
-      moved_contents->erase(chunk_id.track_id);
+    if (moved_contents == nullptr) continue;
+    SequenceSet& unmoved_set = (*moved_contents)[chunk_id.track_id];
+    unmoved_set -= chunk_id.sequence.value;
+    if (unmoved_set.empty()) moved_contents->erase(chunk_id.track_id);
   }
   if (!has_failed) {
     if (std::exchange(has_failed_, false)) {

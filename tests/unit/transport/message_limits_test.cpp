@@ -252,7 +252,7 @@ std::vector<Message> list_sent_messages(Message message) {
     for (FogGrant& grant : for_browser.grants)
       grant.introduction_token.resize(introduction_token_size);
   }
-  messages.push_back(message);
+  messages.push_back(std::move(message));
   return messages;
 }
 

@@ -150,6 +150,7 @@ std::vector<Address> SmallCluster::list_origin_addresses() const {
 
 void SmallCluster::start_origin(std::size_t index) {
   OriginHost& entry = origins_.at(index);
+  entry.disk.crash(fakes::DiskState::kept);  // The previous process may have a write in progress.
   auto origin_config = make_config<origin::OriginConfig>();
   origin_config.origins = list_origin_addresses();
   origin_config.origin_index = index;
