@@ -108,6 +108,18 @@ class RenditionPlannerTest : public testing::Test {
   Reservation supply;
 };
 
+// journal/bugs/misaligned-lowest-rendition-blocks-step-down.md
+TEST_F(RenditionPlannerTest, StarvedPlayerStepsDownToTheLowestAlignedRendition) {
+  context.tracks.find_track(low_id)->switch_points = {};
+  set_track(0, 1, high_id);
+  for (const PeerIndex peer : {0, 1}) {
+    sessions.get_session(peer).max_rate = lowest_rate;
+    EXPECT_EQ(switcher.apply_limits(now, peer), peer == 0);
+  }
+  EXPECT_EQ(count_switches(high_id, middle_id), 1);
+  EXPECT_EQ(count_switches(middle_id, low_id), 0);
+}
+
 TEST_F(RenditionPlannerTest, AFewLoweredAndStarvedPlayersOfOtherEdgesStopNoRaise) {
   set_track(0, 20, high_id);
   plan_switches(/*remote_lowered_count=*/7, /*remote_blocked_count=*/3);
