@@ -376,19 +376,25 @@ class PlayerImpl final : public Session {
 
   void request_repairs(TimePoint now) {
     RepairLimits limits{.catch_up_end_time = catch_up_end_time_,
-                        .window_size = link_.get_window_size()};
+                        .window_size = link_.get_window_size(),
+                        .request_bucket = link_.find_request_bucket()};
+    const Duration backlog =
+        link_.get_rate() ? link_.get_stripe_duration() * timeline_.count_missing_stripes() : 0us;
     if (Subscription* previous = timeline_.find_previous()) {
       const bool is_too_late = is_previous_track_too_late(now);
       if (!is_too_late)
-        RepairScheduler{settings_, *previous, client_, {infinite_past, limits.window_size}}
+        RepairScheduler{settings_,
+                        *previous,
+                        client_,
+                        {infinite_past, limits.window_size, limits.request_bucket}}
             .run_tick(now);
-      RequestHedger{*previous, client_}.run_tick(now);
+      RequestHedger{*previous, client_, backlog}.run_tick(now);
       if (limits.window_size && !is_too_late)
         *limits.window_size -= std::min(*limits.window_size, previous->count_missing_stripes());
     }
     if (!link_.is_insufficient())
       RepairScheduler{settings_, timeline_.get_current(), client_, limits}.run_tick(now);
-    RequestHedger{timeline_.get_current(), client_}.run_tick(now);
+    RequestHedger{timeline_.get_current(), client_, backlog}.run_tick(now);
   }
 
   void run_fog_tick(TimePoint now) {

@@ -40,6 +40,8 @@ constexpr double min_own_queue_share = 0.6;
 // A browser hides its handshakes from the player. Four of them in a second take about this much.
 constexpr Bitrate max_handshake_rate{60'000};
 constexpr Duration catch_up_duration = 3s;
+constexpr Duration min_cross_traffic_delay = 20ms;
+constexpr double shared_line_ratio = 0.5;  // A probe raises it once the other traffic has ended.
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -81,11 +83,13 @@ bool has_bursts(const LinkSample& sample) {
 void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   meter_.add_packet(now, packet, size);
   if (rate_) queue_meter_.add_packet(now, size);
+  if (cross_traffic_) cross_traffic_->add_packet(now, size);
   if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
 }
 
 void LinkEstimator::add_control_packet(TimePoint now, std::size_t size) {
   meter_.add_control_packet(size);
+  if (cross_traffic_) cross_traffic_->add_packet(now, size);
   if (rate_) queue_meter_.add_packet(now, size);
 }
 
@@ -94,6 +98,7 @@ void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duratio
   // The first sample of a site may already include a deep queue.
   if (std::exchange(site_id_, site_id) != site_id) min_rtt_ = min_rtt + max_rtt_excess;
   min_rtt_ = std::max(std::min(min_rtt_, rtt), min_rtt);
+  if (cross_traffic_ && !is_edge_delayed) cross_traffic_->add_reply(now, rtt);
   queue_delay_ = rtt - min_rtt_;
   if (now - std::exchange(rtt_sample_time_, now) > rtt_sample_lifetime) queued_sample_count_ = 0;
   queued_sample_count_ = queue_delay_ > min_queue_delay ? queued_sample_count_ + 1 : 0;
@@ -139,6 +144,7 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
       set_state(now, State::monitoring);
     }
   }
+  if (cross_traffic_) check_cross_traffic(input);
   if (rate_ && state_ == State::monitoring && get_next_rate(input, *rate_) <= *rate_) rate_.reset();
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
@@ -153,13 +159,21 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   if (input.supplied_count > 0) supply_time_ = now;
   window_size_.reset();
   // A policer drops the excess like a full queue. The peak shows at once that a line has recovered.
-  if (rate_)
-    window_size_ =
-        compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
+  if (rate_) limit_requests(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
   if (!input.has_released) limit_first_requests(now, input);
   if (requests_.poll_interval > 0us)
     requests_.poll_interval = std::max(*requests_.poll_interval, get_min_poll_interval());
   return std::exchange(requests_, {});
+}
+
+// A train overtakes no other traffic, so it measures the whole line and not the player's share.
+void LinkEstimator::check_cross_traffic(const LinkInput& input) {
+  if (input.has_released || (is_measured() && !rate_)) return cross_traffic_.reset();
+  if (!rate_ || cross_traffic_->compute_max_delay(*rate_, min_rtt_) < min_cross_traffic_delay)
+    return;
+  const Bitrate lowest_fit_rate = get_wire_rate(input.renditions.back().planning_rate, fit_ratio);
+  rate_ = std::max(scale_rate(*rate_, shared_line_ratio), std::min(*rate_, lowest_fit_rate));
+  cross_traffic_.reset();
 }
 
 void LinkEstimator::limit_first_requests(TimePoint now, const LinkInput& input) {
@@ -168,7 +182,6 @@ void LinkEstimator::limit_first_requests(TimePoint now, const LinkInput& input) 
     window_size_ = 0;
     measurement_time_ = now;
   }
-  if (window_size_) window_size_ = std::min(*window_size_, data_stripe_count);
   // The edge's offer of a lower rendition must not queue behind chunks that will not play.
   const Bitrate limit = get_rendition_limit(input.renditions);
   if (limit != Bitrate{} && limit < input.current_rate &&
@@ -193,7 +206,7 @@ Bitrate LinkEstimator::get_actual_rate(const LinkInput& input) const {
 void LinkEstimator::set_state(TimePoint now, State state) {
   state_ = state;
   state_time_ = now;
-  state_byte_count_ = meter_.get_byte_count();
+  state_byte_count_ = padding_byte_count_ = meter_.get_byte_count();
   trains_ = {};
 }
 
@@ -208,7 +221,12 @@ void LinkEstimator::request_train(TimePoint now, const LinkInput& input,
 void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
   const TrainCounts counts = trains_.get_counts();
   const Bitrate peak_rate = meter_.get_peak_rate();
-  if (counts.received_count < complete_train_count &&
+  const Bitrate ample_rate = get_wire_rate(input.renditions.front().planning_rate, ample_ratio);
+  const std::optional<Bitrate> pair_rate = trains_.find_pair_rate();
+  // The train's timeout would take up to a chunk interval more from the first keyframe's deadline.
+  const bool is_tail_dropped =
+      counts.received_count > 2 && pair_rate && *pair_rate < ample_rate && trains_.has_stalled(now);
+  if (counts.received_count < complete_train_count && !is_tail_dropped &&
       counts.received_count + counts.lost_count < counts.requested_count) {
     return;
   }
@@ -219,11 +237,9 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
         max_burst_size));
   }
   const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
-  const Bitrate ample_rate = get_wire_rate(input.renditions.front().planning_rate, ample_ratio);
   if (is_valid && trains_.is_spacing_regular() && peak_rate < ample_rate)
     return record_congestion(now, peak_rate, peak_rate, false);
   // A queue of 100 ms on a line below 450 kbps drops all but two to four stripes of each train.
-  const std::optional<Bitrate> pair_rate = trains_.find_pair_rate();
   // Without two of them, the gaps would be those between live stripes.
   const bool is_truncated =
       counts.received_count >= 2 && counts.received_count <= max_truncated_count;
@@ -376,9 +392,13 @@ void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_
   failed_train_count_ = 0;
   is_policed_ = is_policed;
   probe_time_ = now;
-  probe_interval_ = now - std::exchange(raise_time_, infinite_past) < failed_raise_window
-                        ? std::min(2 * probe_interval_, max_probe_interval)
-                        : min_probe_interval;
+  // One failed raise may cause several verdicts, which must not undo its backoff.
+  const bool is_repeated = now - std::exchange(congestion_time_, now) < probe_interval_;
+  if (now - std::exchange(raise_time_, infinite_past) < failed_raise_window) {
+    probe_interval_ = std::min(2 * probe_interval_, max_probe_interval);
+  } else if (!is_repeated) {
+    probe_interval_ = min_probe_interval;
+  }
   min_playback_delay_ = Duration::max();
   meter_.restart_window();
   meter_.restart_peak();
@@ -426,7 +446,10 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   const auto size = static_cast<double>(meter_.get_byte_count() - state_byte_count_);
   const Duration elapsed = now - state_time_;
   const double rate = target_rate.get_bytes_per_second();
-  const Duration lag = elapsed - min_rtt_ - from_seconds(size / rate);
+  // The stream's own stripes of the first round trip show nothing of the line's spare capacity.
+  if (elapsed <= min_rtt_) padding_byte_count_ = meter_.get_byte_count();
+  const auto tested_size = static_cast<double>(meter_.get_byte_count() - padding_byte_count_);
+  const Duration lag = elapsed - min_rtt_ - from_seconds(tested_size / rate);
   const bool has_ended = elapsed >= padding_duration + min_rtt_ ||
                          lag > (queued_sample_count_ > 2 ? max_passing_lag : max_padding_lag);
   // A full edge, and not the line, is the cause of a lag without a queue or a loss.
@@ -449,6 +472,7 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
     return end_probe(now);
   }
   requests_.poll_interval = 2 * queue_poll_interval;
+  if (elapsed > padding_duration) return;  // Further padding would arrive after the verdict.
   // Padding also replaces what is lost, and what the stream does not send in a quiet scene.
   const auto padding_size = static_cast<double>(counts.received_size);
   const double stripe_size = (padding_size + get_stripe_size(input)) / (counts.received_count + 1);
@@ -508,21 +532,27 @@ double LinkEstimator::get_load(Bitrate payload_rate) const {
 
 // What the live stripes leave of a round trip, and a short queue. The line would drop any more, and
 // with it stripes that the oldest chunks need.
-std::uint32_t LinkEstimator::compute_window_size(TimePoint now, const LinkInput& input,
-                                                 Bitrate rate) const {
-  // Sources that the player has just left have filled the queue.
-  if (input.supplied_count == 0 &&
-      now + repair_queue_duration < supply_time_ + get_queue_delay(now))
-    return 0;
+void LinkEstimator::limit_requests(TimePoint now, const LinkInput& input, Bitrate rate) {
   // Other traffic may keep a longer queue. The factor lets one that the window has built shrink.
   const Duration queue_duration =
       std::clamp(get_queue_delay(now) * 4 / 5, repair_queue_duration, 2 * repair_queue_duration);
   const double live_rate = get_wire_rate(input.current_rate).get_bytes_per_second() *
                            static_cast<double>(input.supplied_count) / data_stripe_count;
-  const double size =
-      std::max(0.0, rate.get_bytes_per_second() - live_rate) * to_seconds(min_rtt_) +
-      rate.get_bytes_per_second() * to_seconds(queue_duration);
-  return std::max(min_window_size, static_cast<std::uint32_t>(size / get_stripe_size(input)));
+  const double stripe_size = get_stripe_size(input);
+  const double spare_rate = std::max(0.0, rate.get_bytes_per_second() - live_rate) / stripe_size;
+  const double queue_size = rate.get_bytes_per_second() * to_seconds(queue_duration) / stripe_size;
+  // A policer has no queue, and passes a burst at once.
+  stripe_duration_ =
+      is_policed_ ? 0us : from_seconds(stripe_size / std::max(1.0, rate.get_bytes_per_second()));
+  window_size_ = std::max(
+      min_window_size, static_cast<std::uint32_t>(spare_rate * to_seconds(min_rtt_) + queue_size));
+  // An edge answers at its own line rate, so the window of a long path would overflow the queue.
+  request_bucket_.set_limits(now, 1 / to_seconds(stripe_duration_ + 1us),
+                             std::max<double>(min_window_size, queue_size));
+  // Sources that the player has just left have filled the queue.
+  if (input.supplied_count == 0 &&
+      now + repair_queue_duration < supply_time_ + get_queue_delay(now))
+    window_size_ = 0;
 }
 
 Duration LinkEstimator::get_queue_delay(TimePoint now) const {

@@ -1,6 +1,8 @@
 // Estimates what a player's own line carries. See journal/link-estimator.md.
 #pragma once
 
+#include "base/token_bucket.h"
+#include "roles/player/renditions/cross_traffic_meter.h"
 #include "roles/player/renditions/link_meter.h"
 #include "roles/player/renditions/packet_train.h"
 #include "roles/player/renditions/queue_meter.h"
@@ -62,6 +64,12 @@ class LinkEstimator {
   [[nodiscard]] double get_load(Bitrate payload_rate) const;
   // How many requested stripes may be outstanding.
   [[nodiscard]] std::optional<std::uint32_t> get_window_size() const { return window_size_; }
+  // With a window, holds a token for each stripe that may be requested now. Otherwise null.
+  [[nodiscard]] TokenBucket* find_request_bucket() {
+    return window_size_ ? &request_bucket_ : nullptr;
+  }
+  // How long the line needs for a stripe of the current rendition, or 0 without get_rate.
+  [[nodiscard]] Duration get_stripe_duration() const { return stripe_duration_; }
   // How many stripes the line's queue takes at once, or 0 before the first train.
   [[nodiscard]] std::uint32_t get_burst_size() const { return burst_size_; }
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
@@ -110,14 +118,16 @@ class LinkEstimator {
   // estimate if `sample` began then and `measured_rate` confirms it, and otherwise zero.
   [[nodiscard]] Bitrate get_retained_rate(const LinkSample& sample, Bitrate measured_rate) const;
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
+  // Lowers the first estimate if other traffic shares the line.
+  void check_cross_traffic(const LinkInput& input);
   // Lowers window_size_ before the first chunk has been released.
   void limit_first_requests(TimePoint now, const LinkInput& input);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
   void run_probe(TimePoint now, const LinkInput& input);
   void run_padding(TimePoint now, const LinkInput& input);
   void end_probe(TimePoint now);
-  [[nodiscard]] std::uint32_t compute_window_size(TimePoint now, const LinkInput& input,
-                                                  Bitrate rate) const;
+  // Sets window_size_ and request_bucket_ for a line of `rate`.
+  void limit_requests(TimePoint now, const LinkInput& input, Bitrate rate);
   [[nodiscard]] Bitrate get_wire_rate(Bitrate payload_rate, double ratio = 1) const;
   // The wire rate of the current rendition, which may be below its declared rate.
   [[nodiscard]] Bitrate get_actual_rate(const LinkInput& input) const;
@@ -127,16 +137,21 @@ class LinkEstimator {
 
   const Settings* settings_;
   LinkMeter meter_;
-  QueueMeter queue_meter_;  // Runs only while rate_ is set.
-  PacketTrains trains_;     // These three are since the last set_state.
+  QueueMeter queue_meter_;                                         // Runs only while rate_ is set.
+  std::optional<CrossTrafficMeter> cross_traffic_{std::in_place};  // Until the first chunk.
+  PacketTrains trains_;  // These three are since the last set_state.
   TimePoint state_time_;
   std::uint64_t state_byte_count_ = 0;
+  // The byte count of meter_ one round trip into State::padding, when the first padding arrives.
+  std::uint64_t padding_byte_count_ = 0;
   State state_ = State::measuring;
   LinkRequests requests_;
   std::optional<Bitrate> rate_;
   std::optional<Bitrate> train_rate_;  // The peak of the last measurement, valid or not.
   std::uint32_t burst_size_ = 0;
   std::optional<std::uint32_t> window_size_;
+  TokenBucket request_bucket_{0, data_stripe_count};
+  Duration stripe_duration_{};
   Bitrate peak_rate_;  // These two are of the last congestion.
   bool is_policed_ = false;
   bool is_insufficient_ = false;
@@ -151,6 +166,7 @@ class LinkEstimator {
   TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
   TimePoint repair_timeout_time_ = infinite_past;
   TimePoint raise_time_ = infinite_past;
+  TimePoint congestion_time_ = infinite_past;
   TimePoint probe_time_;  // Of the last probe, congestion or switch.
   Duration probe_interval_{};
   Bitrate rendition_rate_;                   // At the last tick.

@@ -12,6 +12,8 @@ constexpr std::uint32_t rotated_chunk_count = 3;
 constexpr std::size_t max_short_gap_count = 2;  // A shaper passes the first packets at once.
 constexpr double min_equal_gap_ratio = 0.85;
 constexpr Duration coarse_clock_resolution = 1ms;
+constexpr int max_gap_ratio = 3;
+constexpr Duration jitter_margin = 40ms;
 
 }  // namespace
 
@@ -75,6 +77,12 @@ std::optional<Bitrate> PacketTrains::find_pair_rate() const {
   if (second.get_bytes_per_second() <= min_equal_gap_ratio * first.get_bytes_per_second())
     return std::nullopt;
   return first;
+}
+
+bool PacketTrains::has_stalled(TimePoint now) const {
+  const Duration mean_gap =
+      (arrival_times_.back() - arrival_times_.front()) / (std::ssize(arrival_times_) - 1);
+  return now - arrival_times_.back() > max_gap_ratio * mean_gap + jitter_margin;
 }
 
 void PacketTrains::restart_counts() { pair_rates_ = std::exchange(*this, {}).pair_rates_; }

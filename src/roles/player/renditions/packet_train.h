@@ -37,6 +37,8 @@ class PacketTrains {
   // The rate at which the stripes arrived, if the two shortest gaps between them agree on it. It
   // needs three stripes, or two of each of two trains, which is all that a short queue passes.
   [[nodiscard]] std::optional<Bitrate> find_pair_rate() const;
+  // True if the stripes have stopped for much longer than their spacing. Needs two of them.
+  [[nodiscard]] bool has_stalled(TimePoint now) const;
   // Starts the counts of a further train. find_pair_rate also uses the earlier ones.
   void restart_counts();
   [[nodiscard]] const TrainCounts& get_counts() const { return counts_; }

@@ -1,6 +1,7 @@
 // Asks for the stripes that a chunk lacks and that are no longer on their way.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "roles/player/edges/edge_client.h"
 
 namespace fogrelay::player {
@@ -10,6 +11,7 @@ struct RepairLimits {
   std::optional<TimePoint> catch_up_end_time;
   // On a narrow downlink, at most this many requested stripes may be outstanding.
   std::optional<std::uint32_t> window_size;
+  TokenBucket* request_bucket = nullptr;  // Set with window_size. Each stripe takes a token.
 };
 
 // It asks the cheapest source that can answer in time: the stripe's fog node, then the home edge,

@@ -146,10 +146,23 @@ void RequestHedger::hedge_chunk(TimePoint now, SequenceNumber sequence, PendingC
         .is_refusing = is_current_ && client_.is_refused_by(now, edge),
         .requested_mask = request.mask | (is_granted ? get_granted_mask(edge, sequence) : 0)};
   }
+  const bool is_home_filling_line = backlog_ > 0us && !client_.is_downlink_slow() &&
+                                    !edges_.get_current().has_missed_response() &&
+                                    !evidence[edges_.get_current_index()].is_refusing;
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     const StripeMask mask = choose_due_stripes(received, evidence, index);
     if (mask == 0) continue;
     evidence[index].requested_mask |= mask;
+    if (is_home_filling_line && index != edges_.get_current_index()) {
+      // Its answer would share the line with the whole backlog. The edge refuses if that is too
+      // late.
+      chunk.add_backup_request(now, index, mask);
+      RepairRequest request{.is_catch_up = true, .downlink_delay = required_edge_count * backlog_};
+      request.requests.push_back({sequence, mask});
+      client_.send_with_lease(now, edges_[index], request,
+                              subscription_.get_stream().get_track_id());
+      continue;
+    }
     if (chunk.has_scheduled_stripes) {
       chunk.add_backup_request(now, index, mask);
     } else {

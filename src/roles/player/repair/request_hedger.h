@@ -32,9 +32,9 @@ struct EdgeEvidence {
 // RepairScheduler can cost bytes or delay, but cannot break the promise.
 class RequestHedger {
  public:
-  // The references must outlive *this.
-  RequestHedger(Subscription& subscription, EdgeClient& client)
-      : subscription_(subscription), client_(client) {}
+  // The references must outlive *this. A narrow line needs `backlog` for all missing stripes.
+  RequestHedger(Subscription& subscription, EdgeClient& client, Duration backlog = {})
+      : subscription_(subscription), client_(client), backlog_(backlog) {}
 
   // Call in every tick with an active lease, after anything that cancels requests.
   void run_tick(TimePoint now);
@@ -54,6 +54,7 @@ class RequestHedger {
 
   Subscription& subscription_;
   EdgeClient& client_;
+  Duration backlog_;
   EdgeSet& edges_ = client_.get_edges();
   // Grants, and refusals of grants, concern only the current track.
   bool is_current_ = subscription_.get_stream().get_track_id() == client_.get_track_id();

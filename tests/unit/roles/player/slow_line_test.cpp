@@ -256,6 +256,58 @@ TEST(SlowLineTest, DistantViewerOnANarrowLineDoesNotRequestItsDirectStripesAgain
   EXPECT_LT(player.max_delay, 1s);
 }
 
+// journal/bugs/distant-narrow-line-oscillates.md
+TEST(SlowLineTest, DistantViewerIsNotRestoredToARenditionThatDoesNotFit) {
+  for (const double mbps : {3.9, 4.3}) {
+    SCOPED_TRACE(mbps);
+    SmallCluster cluster = make_ladder_cluster(50, 0);
+    TestNode& player = cluster.add_player();
+    player.access_delay = 145ms;
+    set_downlink(player, 1.7);
+    cluster.run_for(6s);
+    set_downlink(player, mbps);
+    cluster.run_for(30s);
+    EXPECT_THAT(player.renditions, Not(Contains(Pair(4000, restored))));
+    EXPECT_EQ(player.renditions.back().first, 2400);
+  }
+}
+
+SmallCluster make_low_ladder_cluster() {
+  return {{}, 50, 22, 2, true, {make_track(7, 1000), make_track(8, 600), make_track(9, 300)}};
+}
+
+// journal/narrow-line-joins.md
+TEST(SlowLineTest, DistantViewerJoinsOnANarrowLineWithoutASkip) {
+  for (const double mbps : {0.55, 0.65, 0.85, 1.05, 1.4}) {
+    SCOPED_TRACE(mbps);
+    SmallCluster cluster = make_low_ladder_cluster();
+    cluster.run_for(3500ms);
+    TestNode& player = cluster.add_player();
+    player.access_delay = 130ms;
+    set_downlink(player, mbps);
+    cluster.run_for(8s);
+    expect_continuous_playback(player);
+  }
+}
+
+// journal/bugs/predecessor-stream-congests-line.md
+TEST(SlowLineTest, SuccessorOfAKilledPlayerStartsWithinItsShareOfTheLine) {
+  for (const double mbps : {0.9, 1.05, 1.35}) {
+    SCOPED_TRACE(mbps);
+    SmallCluster cluster = make_low_ladder_cluster();
+    TestNode& predecessor = cluster.add_player(/*is_edge_only=*/true);
+    set_downlink(predecessor, mbps);
+    cluster.run_for(5300ms);
+    predecessor.is_frozen = true;
+    TestNode& player = cluster.add_player();
+    player.link_owner = &predecessor;
+    cluster.run_for(25s);
+    EXPECT_LT(player.renditions.front().first, predecessor.renditions.back().first);
+    EXPECT_EQ(player.renditions.back().first, predecessor.renditions.back().first);
+    expect_continuous_playback(player);
+  }
+}
+
 TEST(SlowLineTest, LineThatSlowedOnALowerRenditionIsMeasuredBeforeARaise) {
   for (const std::uint32_t fog_count : {0, 24}) {
     SCOPED_TRACE(fog_count);
