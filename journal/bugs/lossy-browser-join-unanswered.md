@@ -1,6 +1,6 @@
 # A browser that loses 30% of its packets waits more than 5 s for an answer to its join
 
-Status: fixed. Area: Ingest and players.
+Status: open. Area: Ingest and players.
 
 **Found by** the simulator: `join_unanswered` in 43 of 6,000 severe schedules of 0.4.0 (K78). The denied players among them have [another
 cause](denied-player-leaves-requests-unanswered.md).

@@ -16,8 +16,8 @@ needs a test that tells a short queue from a policer within the join, and a pace
 
 [The fix for throttled UDP](throttled-udp-causes-skips.md) covers limits up to half of the stream's rate, and six of the
 eight cases above. With real players at half of the rate, a model tester still saw skips: up to about 50 at RTTs from 150 ms,
-up to 223 with a bucket of 390 kB, and 254 to 615 with 2% loss on the line. In the last case, one retransmission probably fails
-`TcpLossProbe`, which is repeated only after 15 s: see `OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp`.
+up to 223 with a bucket of 390 kB, and 254 to 615 with 2% loss on the line. In the last case, one retransmission failed
+`TcpLossProbe`, which is repeated only after 15 s. That [is fixed](one-retransmission-fails-the-tcp-probe.md).
 
 [A window on policed lines](../request-budget.md#towards-one-owner-of-the-downlink) fixed the other two of the eight cases, which `LimitAboveHalfTheStreamRateCausesNoSkip` runs.
 
