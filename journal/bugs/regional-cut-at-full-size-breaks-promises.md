@@ -1,4 +1,4 @@
-# On full sites, a regional cut of 20% makes a fifth of the viewers skip, and breaks three promises.
+# On full sites, a regional cut of 20% made a fifth of the viewers skip, and broke three promises.
 
 Status: open. Area: Delivery.
 
@@ -6,10 +6,10 @@ Status: open. Area: Delivery.
 keyframe, added 0.07% of skipping viewers.
 
 **Cause.** The cut takes nearly all fog nodes of five adjacent sites. Their players have no surviving node that could send substitute stripes, and
-with a hold of 0.5 s they have released the keyframe before the loss is known. They all turn to the edges, whose input then overflows. The journal
-entry lists the violations.
+with a hold of 0.5 s they have released the keyframe before the loss is known. The edges then granted stripes until their queues were 1 s long, and only then offered the lowest rendition.
 
-**Fix.** None yet. The journal entry names what to try.
+**Fix.** [A longer hold from five sites on, and earlier offers](../regional-cut.md). The violations were [held stripes](held-stripes-expire-in-a-backlog.md),
+[dropped handshakes](overloaded-edge-drops-every-handshake.md) and [a needless step down](poor-source-counts-as-missing-stripe.md).
+The entry stays open, because six simulated sites still skip somewhat more than with 0.4.0, and the full size has not run again.
 
-**Test.** `test_viewers_do_not_skip_if_their_site_loses_most_nodes_after_a_keyframe` is expected to fail, and shows the skips on small sites. No test
-shows the violations.
+**Test.** `test_regional_cut_causes_few_skips`. `test_viewers_do_not_skip_if_their_site_loses_most_nodes_after_a_keyframe` has one site, and so the short hold, and is expected to fail.

@@ -115,6 +115,29 @@ TEST_F(FogNodeTest, HandsItsPlayersOverWhilePausedAndServesAgainAfterwards) {
   expect_no_skips();
 }
 
+TEST_F(FogNodeTest, SendsTheStripesThatQueuedDuringAFreezeOfASecond) {
+  add_players(6);
+  const double upload_mbps = measure_upload_mbps();
+  ASSERT_GT(upload_mbps, 0.2);
+  std::vector<std::pair<Address, Bytes>> queued_datagrams;
+  host.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    if (cluster.is_edge(source)) queued_datagrams.emplace_back(source, datagram);
+    return false;
+  };
+  const std::unique_ptr<Node> node = std::move(host.node);
+  cluster.run_for(1100ms);
+
+  const std::uint64_t initial_count = fog.get_sent_byte_count();
+  const TimePoint resume_time = cluster.get_time();
+  node->handle_resume(resume_time, 1100ms);
+  for (const auto& [source, datagram] : queued_datagrams)
+    node->handle_datagram(resume_time, source, datagram);
+  for (TimePoint now = resume_time; now < resume_time + 600ms; now += 1ms)
+    node->handle_timeout(now);
+  EXPECT_GT(static_cast<double>(fog.get_sent_byte_count() - initial_count) * 8e-6,
+            0.8 * upload_mbps);
+}
+
 TEST_F(FogNodeTest, EndsASubscriptionAsSoonAsThePlayerLeaves) {
   add_players(10);
   ASSERT_GT(get_metric("fog_subscribers"), 0);
