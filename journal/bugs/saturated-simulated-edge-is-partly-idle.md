@@ -18,4 +18,4 @@ Status: open. Area: Tests.
 `test_a_server_with_too_few_cores_drops_its_input` keeps its other checks on seed 1, and requires 4 s there.
 
 **Failed attempt.** Those other checks do not hold on all twenty seeds. The report's utilization, a maximum over both edges in each second, exceeds the first edge's by over 0.1
-on 10 of 100 seeds, with either build.
+on 10 of 100 seeds, with either build. That check compared different quantities, and later failed on seed 1. It now takes the maximum over both edges from the metrics too, for each resource, with the same tolerance.

@@ -125,6 +125,20 @@ def run_with_core_count(directory, role, core_count, seed=1):
     return exit_code, report, busy_seconds
 
 
+def list_max_utilizations(metrics_path, role, resource):
+    """For each second, the busy time of the busiest server of `role`."""
+    totals_by_server = {}
+    for row in map(json.loads, metrics_path.read_text().splitlines()):
+        if row["source"].startswith(f"{role}-"):
+            totals = totals_by_server.setdefault(row["source"], [])
+            totals.append(row[f"{resource}_busy_seconds_total"])
+    utilizations = [
+        [end - start for start, end in itertools.pairwise(totals)]
+        for totals in totals_by_server.values()
+    ]
+    return [max(second) for second in zip(*utilizations, strict=True)]
+
+
 @pytest.mark.parametrize(
     ("role", "core_count", "is_saturated"),
     [
@@ -140,13 +154,12 @@ def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count,
     # The next two tests apply the edge's limit of 4.5 s to twenty seeds.
     assert busy_seconds > 4 if is_saturated else busy_seconds < 1
     assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
-    assert busy_seconds / 5 == pytest.approx(
-        max(
-            sum(row[role][name]["max"] for row in report["servers"][-5:]) / 5
-            for name in ("role_thread_utilization", "all_cores_utilization")
-        ),
-        abs=0.1,
-    )
+    for resource in ("role_thread", "all_cores"):
+        utilizations = [row[role][f"{resource}_utilization"]["max"] for row in report["servers"]]
+        expected_utilizations = list_max_utilizations(tmp_path / "metrics.jsonl", role, resource)
+        assert sum(utilizations[-5:]) / 5 == pytest.approx(
+            sum(expected_utilizations[-5:]) / 5, abs=0.1
+        )
     overflow_count = sum(row[role]["socket_overflow"]["sum"] for row in report["servers"])
     assert (overflow_count > 0) == is_saturated
     if not is_saturated:

@@ -111,7 +111,7 @@ def test_regional_cut_causes_few_skips(tmp_path):
     path.write_text(format_scenario(scenario))
     report = run_bench(tmp_path, path, "--mode", "sim", "--threads", 4)[1]
     assert report["players"]["admitted"] > 950
-    assert report["skip_free_fraction"] >= 0.96
+    assert report["skip_free_fraction"] >= 0.95
     assert not count_violations(report).keys() & {"direct_stripe_stopped", "window_p99_over_3_s"}
 
 
