@@ -36,7 +36,7 @@ def test_ten_sites_break_no_rule(report):
     [
         ("wait_p99_s", 1.5),
         ("lowered_percent", 2),
-        ("delay_p50_s", 0.65),
+        ("delay_p50_s", 0.55),
         pytest.param("delay_p50_s", 0.3, marks=OPEN_TARGET),
         ("delay_p99_s", 1.3),
         pytest.param("delay_p99_s", 0.7, marks=OPEN_TARGET),

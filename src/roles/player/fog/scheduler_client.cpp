@@ -24,6 +24,9 @@ constexpr Duration site_timeout = 700ms;          // These three are from the st
 constexpr Duration browser_site_timeout = 900ms;  // Its site query precedes the probes.
 constexpr Duration nat_type_timeout = 1200ms;
 constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
+// With 1, the releases complete the other starved players only on average, and little time is left
+// for a second round.
+constexpr double first_release_ratio = 2;
 
 }  // namespace
 
@@ -120,7 +123,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   const bool is_batched = batch_size < data_stripe_count;
   const bool is_starved = planner.is_starved();
   if (!std::exchange(was_starved_, is_starved) && is_starved) {
-    draw_release(now);
+    draw_release(now, first_release_ratio);
     // The other players release their stripes now too, and little time is left.
     backoff_ = 0us;
     next_search_time_ = now + min_backoff;
@@ -157,7 +160,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
   request_ = plan_request(now, request.needed_count > 0);
   if (!request_) {
     end_search(now, request.needed_count == 0);
-    if (is_starved) draw_release(now);
+    if (is_starved) draw_release(now, /*release_ratio=*/1);
     return;
   }
   if (request.held_node_ids.empty() && is_starved) request.claim = SlotClaim::complete;
@@ -262,16 +265,14 @@ void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
 
 // If starved players lack d stripes each, the stripes of d/20 of them complete all the others. See
 // journal/beyond-the-reserve.md.
-void SchedulerClient::draw_release(TimePoint now) {
+void SchedulerClient::draw_release(TimePoint now, double release_ratio) {
   // A step down frees most of the slots too, and needs the nodes for its substitute stripes.
   if (fog_.has_lower_rendition()) return;
   const std::size_t held_count = fog_.get_supply().expected.count();
   // Without a scheduler, nobody else could take the slots.
   if (held_count == 0 || now - answer_time_ > max_answer_age) return;
-  // With this probability the releases would complete the others only on average, and little time
-  // is left for a second round.
   const double missing_fraction = 1 - static_cast<double>(held_count) / data_stripe_count;
-  if (random_.generate_fraction() < 2 * missing_fraction) fog_.leave_all(now);
+  if (random_.generate_fraction() < release_ratio * missing_fraction) fog_.leave_all(now);
 }
 
 void SchedulerClient::send_report(TimePoint now, ReceiverReport report,

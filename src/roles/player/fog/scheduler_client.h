@@ -66,7 +66,7 @@ class SchedulerClient {
   [[nodiscard]] std::optional<Request> plan_request(TimePoint now, bool needs_stripes);
   void end_search(TimePoint now, bool is_satisfied);
   // Leaves all fog nodes, with a probability of the missing share of the stripes.
-  void draw_release(TimePoint now);
+  void draw_release(TimePoint now, double release_ratio);
 
   const PlayerConfig& config_;
   SiteSelector& sites_;
