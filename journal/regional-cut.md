@@ -47,9 +47,20 @@ Early offers fix the late phases, and only the long hold fixes the early ones. T
 - **The lowest rendition goes first** in the edge's queue, and only its own backlog refuses its repairs. Players that had stepped down skipped behind 1 s of the rendition that they had left.
 - The violations have their own entries: [held stripes](bugs/held-stripes-expire-in-a-backlog.md), [handshakes](bugs/overloaded-edge-drops-every-handshake.md) and [a needless step down](bugs/poor-source-counts-as-missing-stripe.md).
 
+## Result
+
+| Six sites, % of the viewers | 0.4.0 | Before | After, in one or two runs |
+|---|---|---|---|
+| Skip at phase 0.4, seed 5 | 0.4 | Not run | 1.5 to 5.1, with the limits 2 and 4 in place of 3 |
+| At phase 0.8, seed 3 | 0.7 | 8.7 | 2.9; 1.4 with the limit 2 |
+| Lowered at that phase | 39 | 21 | 23 |
+
+**That is still more than with 0.4.0,** which lowers twice as many. On five sites of 120 viewers, two seeds at phase 0 had 16.7 and 4.5%, against 11.5 and 3.8% before; 0.4.0 had 55% on the first.
+That seed's losses are detected only 0.9 s after the keyframe, and are complete 0.8 s later. `ten-sites-cut` lowers 1.1%, and breaks no rule. The full size has not run again.
+
 ## Cost
 
-On five or more sites, the delay of a full cluster is that of 0.4.0 again: about 0.58 s at the median and 1.25 s at p99, instead of 0.33 and 0.85 s. `test_ten_sites.py` has the higher limits, and keeps the targets as expected failures.
+On five or more sites, the delay of a full cluster is nearly that of 0.4.0 again. `ten-sites-cut` has 0.48 s at the median and 1.25 s at p99, instead of about 0.34 and 0.9 s. `test_ten_sites.py` has the higher limits, and keeps the targets as expected failures.
 `low_delay` still trades the hold for delay. The alternative is to keep a part of each player's stripes at a distant site, which was not built.
 
 ## What failed, and wrong guesses
@@ -57,4 +68,5 @@ On five or more sites, the delay of a full cluster is that of 0.4.0 again: about
 - **"The short hold is the whole cause."** See above: the late refusal was as important.
 - **A longer hold after two lost stripes:** 11.5 to 11.8% with the short hold, and no clear gain with the long one (1.6, 1.5, 0.6 to 2.1, 0.7, 0.5%).
 - **No offers to all players,** only single ones. It skipped the same (0.9 and 1.0%) and lowered fewer (22 to 18%). We kept them, because on a full site a request waits for its turn in the pacing and in the input queue, which small sites understate.
+- **Offers to all only from a mean loss of three stripes.** The two runs of `phases-5` that lose 12 and 20% of their supply then lower 16 and 34% instead of 21 and 81%. But `phases-35` has 7.2% skipping instead of 5.9%, so it is not in use.
 - **Small sites distort handshakes.** At a site of 100 viewers, one takes the role's thread for 48 ms, which by itself starts the shedding of others.

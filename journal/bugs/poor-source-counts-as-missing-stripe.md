@@ -9,4 +9,4 @@ The test for missing stripes added direct stripes to the live sources, and count
 
 **Fix.** It uses the planner's own sum of both. An edge also sends no single offer for such an optional request.
 
-**Test.** None of its own. The traced run no longer broke the rule.
+**Test.** None. Later runs of large cuts still have single `rendition_lowered`, which are not traced.

@@ -50,5 +50,8 @@ Two designs outside the edge also only shorten the storm, and are not in use. Th
 | The same, and `DeadlineGuard` asks the second edge as catch-up while the first one answers | 154 | 13,219 |
 | The same with 10% | 157 | 12,932 |
 
+**The test is at its limit.** On seeds 1 to 4, the backlog stays at 0.3 to 0.6 s from 7 to 11 s after the pause, before and after the work on [regional cuts](../regional-cut.md). Repairs take all spare egress then.
+Asking the second edge as catch-up while the home edge has a backlog lowered that by 0.1 s on two seeds, raised it on one, and did not change seed 1.
+
 **Tests.** `test_repairs_do_not_sustain_the_backlog_of_a_pause` and
 `DirectAllocatorTest.RequestsForLateDirectStripesDoNotDelayTheDirectStripes`.
