@@ -151,3 +151,26 @@ def test_input_that_is_open_to_all_hosts_is_refused(internet, start_cluster, tmp
         ]:
             result = run_fogrelay(*arguments, "--input", url, check=False)
             assert result.returncode != 0 and "?sources=PRIMARY,BACKUP" in result.stderr
+
+
+def test_switch_to_an_encoder_without_video_is_refused(start_cluster, start_encoder, pool) -> None:
+    port = find_free_port()
+    cluster = start_cluster(*ORIGIN_ONLY, "--input", get_input_url(port))
+    operator = Operator(cluster)
+    start_encoder(cluster, "127.0.0.2", port)
+    url = f"udp://127.0.0.1:{port}?pkt_size=1316&localaddr=127.0.0.3"
+    arguments = "ffmpeg -v error -re -f lavfi -i sine -c:a aac -flush_packets 1 -f mpegts".split()
+    pool.start_process("audio-encoder", [*arguments, url])
+    wait_until(lambda: "is a backup" in read_origin_log(cluster), "the backup")
+    result = operator.send_control("switch-encoder", check=False)
+    assert result.returncode == 1 and "(no video)" in result.stderr
+
+
+def test_switch_encoder_returns_once_the_backup_is_the_primary(start_cluster, start_encoder):
+    port = find_free_port()
+    cluster = start_cluster(*ORIGIN_ONLY, "--input", get_input_url(port))
+    operator = Operator(cluster)
+    start_encoder(cluster, "127.0.0.2", port)
+    start_encoder(cluster, "127.0.0.3", port)
+    operator.send_control("switch-encoder")
+    assert "primary 127.0.0.3" in operator.run_command("status", check=False).stdout

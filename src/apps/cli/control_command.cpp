@@ -53,12 +53,17 @@ void check_sites_exist(const admin::OperatorConfig& config,
   }
 }
 
-// A home that has a list without a working edge cannot receive a corrected one.
+// A home that has a list without a working edge cannot receive a corrected one. An edge that waits
+// for the controls of lost sites becomes ready only through a list without them.
 void check_edge_is_ready(const admin::OperatorConfig& config, const ClusterInfo& cluster) {
   const auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
   const auto is_ready = [&](ServerName name) {
     return std::ranges::any_of(replies, [&](const admin::ServerReply& reply) {
-      return reply.endpoint.name == name && admin::get_health(reply) == admin::Health::ready;
+      const admin::Health health = admin::get_health(reply);
+      return reply.endpoint.name == name &&
+             (health == admin::Health::ready ||
+              (health == admin::Health::not_ready &&
+               admin::find_metric(reply, "controls_catching_up") == 1));
     });
   };
   if (std::ranges::none_of(cluster.sites, [&](const Site& site) {

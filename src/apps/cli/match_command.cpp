@@ -19,6 +19,9 @@ using Replies = std::vector<admin::ServerReply>;
 
 constexpr Duration commit_timeout = 5s;  // It includes a failover.
 constexpr Duration commit_poll_interval = 50ms;
+// An encoder takes over at its first keyframe after 2 s, and keyframes may be 12 s apart.
+constexpr Duration switch_timeout = 15s;
+constexpr Duration switch_poll_interval = 200ms;
 
 bool is_origin(const admin::ServerStatus& status) { return status.name.role == Role::origin; }
 
@@ -85,6 +88,29 @@ bool wait_for_commit(const admin::OperatorConfig& config, const ControlRequest& 
   return false;
 }
 
+// Returns false, and prints the cause, unless the encoder of `request` becomes the primary.
+bool wait_for_encoder(const admin::OperatorConfig& config, const ControlRequest& request) {
+  const TimePoint deadline = posix::get_monotonic_time() + switch_timeout;
+  for (;; std::this_thread::sleep_for(switch_poll_interval)) {
+    const Replies replies =
+        admin::fetch_statuses(list_origins(config), admin_request_timeout,
+                              [](const admin::ServerStatus& status) { return status.is_active; });
+    const std::vector<EncoderStatus> encoders =
+        admin::summarize_matches(replies).matches[request.stream_name].encoders;
+    if (std::ranges::any_of(encoders, [&](const EncoderStatus& encoder) {
+          return encoder.is_active && encoder.matches_address(request.encoder);
+        })) {
+      return true;
+    }
+    if (posix::get_monotonic_time() < deadline) continue;
+    fmt::print(stderr,
+               "fogrelay: {} is not the primary after {} s, and stays preferred until "
+               "reset-encoder. The active origin has: {}\n",
+               request.encoder, switch_timeout / 1s, admin::describe_encoders(encoders));
+    return false;
+  }
+}
+
 // Schedulers pass a control on to each other, so one silent scheduler delays nothing.
 Replies deliver_fleet_request(const admin::OperatorConfig& config, ControlAction action) {
   return deliver_request(config, {.action = action}, [](const auto& /*status*/) { return true; });
@@ -144,6 +170,7 @@ int execute_match_control(const admin::OperatorConfig& config, const ControlRequ
   if (request.action == switch_encoder) {
     fmt::print("The preferred encoder is {}. To select another, add its address.\n",
                completed_request.encoder);
+    return exit_code == 0 && wait_for_encoder(config, completed_request) ? 0 : 1;
   }
   return request.action == idle_fleet && wake_fleet_during_match(config) ? 1 : exit_code;
 }
