@@ -16,9 +16,12 @@ and its new secret replaces any other.
 | Compare the enrolment public key | A ring has it only after a rotation, and it changes with `enrolment_secret` |
 | A further key file on each machine | An operator who copies `cluster_secret` by hand would omit it |
 | **A comment line in `cluster_secret`** | Chosen. It travels with the secret, and 0.4.0, which rejects unknown keys, still reads the file |
-| Keep the old secret on disk, for the ids | The secret may have been replaced because it leaked |
+| Keep the old secret on disk, for the ids | Rejected at first, because it may have leaked. But a rotation keeps it for the ids too, and it opens nothing else in the new cluster |
 
-**Limit.** Origins never get the names of accounts, so they cannot sign the converted revocations. A server that was down during `revoke-accounts`, or is new, lacks them until the command is
+**Second fix.** `keygen` and `configure` store the secret of the ids in `keys/viewer_id_secret`, and a new `cluster_secret` carries it in a second comment line. The ids then stay, so the origins sign the revocations as they are, and
+`sessions` finds the earlier records. Sending the names to the origins was rejected: one that was down would sign a guess for the whole cluster.
+
+**Limit.** The conversion remains for a directory of 0.4.0 whose secret is deleted before this release's first `configure`. Origins never get the names of accounts, so they cannot sign the converted revocations. A server that was down during `revoke-accounts`, or is new, lacks them until the command is
 repeated. `status` asks for that, with "No origin has signed the controls". A model tester showed the reverse too: if a server was down during `restore-accounts` for one of
 several accounts that one command had revoked, it revokes them all again, because its audit log does not say which. `status` then shows "Controls differ" until the command is repeated.
 

@@ -130,8 +130,13 @@ std::uint64_t KeyRing::compute_digest() const {
   return read_big_endian<std::uint64_t>(hash.data()) >> 16;
 }
 
+const Key256& KeyRing::get_viewer_id_secret() const {
+  const KeyGeneration& first = generations_.front();
+  return first.viewer_id_secret ? *first.viewer_id_secret : first.secret;
+}
+
 std::uint64_t KeyRing::derive_viewer_id(std::string_view subject) const {
-  const std::uint64_t id = wire::derive_viewer_id(generations_.front().secret, subject);
+  const std::uint64_t id = wire::derive_viewer_id(get_viewer_id_secret(), subject);
   if (subject.starts_with(rehearsal_subject_prefix))
     return rehearsal_viewer_marker << 32 | (id & UINT32_MAX);
   return is_rehearsal_viewer(id) ? ~id : id;

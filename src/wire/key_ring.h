@@ -21,6 +21,8 @@ struct KeyGeneration {
   // signing_seed. Unset in generations from 0.3.0 or earlier, whose content secret is `secret`.
   std::optional<Key256> content_link;
   std::optional<Key256> enrolment_public_key;  // Unset: no fog token is renewed.
+  // Only in generation 0 of a secret that has replaced another. Unset: it is `secret`.
+  std::optional<Key256> viewer_id_secret;
 };
 
 struct KeyPhase {
@@ -73,6 +75,7 @@ class KeyRing {
   // Throws std::logic_error unless the ring has the signing seed of the generation of `key_id`, or
   // of a later one.
   [[nodiscard]] ContentKey derive_content_key(TrackId track_id, std::uint32_t key_id) const;
+  [[nodiscard]] const Key256& get_viewer_id_secret() const;
   // It is the same in all generations.
   [[nodiscard]] std::uint64_t derive_viewer_id(std::string_view subject) const;
   // Like the function of credentials.h, for a lease of any accepted generation.

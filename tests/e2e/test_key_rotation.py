@@ -260,13 +260,20 @@ def test_rotation_retires_the_fog_tokens_of_a_replaced_enrolment_secret(start_cl
     assert "fog tokens" not in rotate_cluster_keys(cluster, operator).stderr
 
 
-def test_replaced_cluster_secret_keeps_the_revocations(start_cluster) -> None:
+@pytest.mark.parametrize("has_new_site_disks", [False, True])
+def test_replaced_cluster_secret_keeps_the_revocations(
+    start_cluster, has_new_site_disks: bool
+) -> None:
     options = ["--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0]
     cluster = start_cluster(*options)
     Operator(cluster).send_control("revoke-nodes", 777)
     Operator(cluster).send_control("revoke-accounts", "unpaid")
     expected_controls = Operator(cluster).get_summary()["controls"]
+    origin_path = cluster.directory / "data" / "origin-0" / "controls.json"
+    wait_until(lambda: "revoked_viewers/" in origin_path.read_text(), "the origin's copy")
     stop_process(cluster.process)
+    for name in ("edge-0", "scheduler-0") if has_new_site_disks else ():
+        shutil.rmtree(cluster.directory / "data" / name)
     for name in ("cluster_secret", "signing_seed"):
         (cluster.directory / "keys" / name).unlink()
     shutil.rmtree(cluster.directory / "data" / "origin-0" / "log")  # It has the old signatures.

@@ -135,17 +135,18 @@ ControlState migrate_controls(const nlohmann::json& json,
 
 ControlState rekey_controls(ControlState state, const std::filesystem::path& state_directory,
                             const KeyRing& keys) {
+  state.versions.erase("site_list");
+  state.controls.site_list.clear();
+  state.site_list_time = 0;
+  if (keys.get_generations().front().viewer_id_secret) return state;
   constexpr std::string_view viewer_prefix = "revoked_viewers/";
   const auto format_key = [&](std::uint64_t id) { return fmt::format("{}{}", viewer_prefix, id); };
   const std::set<std::uint64_t> old_ids = std::exchange(state.controls.revoked_viewer_ids, {});
   std::set<std::uint64_t> revocation_versions;
   for (const std::uint64_t id : old_ids)
     revocation_versions.insert(get_version(state.versions, format_key(id)));
-  std::erase_if(state.versions, [&](const auto& entry) {
-    return entry.first.starts_with(viewer_prefix) || entry.first == "site_list";
-  });
-  state.controls.site_list.clear();
-  state.site_list_time = 0;
+  std::erase_if(state.versions,
+                [&](const auto& entry) { return entry.first.starts_with(viewer_prefix); });
   const std::vector<ControlRequest> history = read_history(state_directory, &keys);
   // These requests have arrived only through other servers, or 0.4.0 has logged no version for
   // them. Each may have repeated any earlier revocation.

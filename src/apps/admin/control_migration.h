@@ -14,8 +14,8 @@ namespace fogrelay::admin {
                                             const std::filesystem::path& state_directory,
                                             const KeyRing* keys);
 // Converts `state`, which is of a cluster secret that `keys` has replaced without a rotation. It
-// drops the site list, whose signature is void. The ids of accounts derive from the secret, so the
-// revoked ones are derived again from the names in the audit log.
+// drops the site list, whose signature is void. Unless `keys` has the earlier secret of the
+// accounts' ids, the revoked ones are derived again from the names in the audit log.
 [[nodiscard]] ControlState rekey_controls(ControlState state,
                                           const std::filesystem::path& state_directory,
                                           const KeyRing& keys);

@@ -13,7 +13,28 @@
 namespace fogrelay::config {
 namespace {
 
+// These are comments, because release 0.4.0 rejects unknown keys.
 constexpr std::string_view replaced_secrets_prefix = "# Replaces: ";
+constexpr std::string_view viewer_id_secret_prefix = "# Viewer id secret: ";
+
+// Returns the rest of the line after `prefix`, or an empty text.
+std::string_view find_comment(std::string_view text, std::string_view prefix) {
+  const std::size_t offset = text.find(prefix);
+  if (offset == std::string_view::npos) return {};
+  text.remove_prefix(offset + prefix.size());
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+std::optional<Key256> parse_viewer_id_secret(std::string_view text) {
+  const std::string_view comment = find_comment(text, viewer_id_secret_prefix);
+  if (comment.empty()) return std::nullopt;
+  const Bytes bytes = decode_base64url(comment);
+  Key256 secret{};
+  if (bytes.size() != secret.size())
+    throw std::runtime_error("expected a viewer id secret of 32 bytes in base64url");
+  copy_bytes(bytes, secret.data());
+  return secret;
+}
 
 template <typename Array>
 Array read_base64url(const config_file::ConfigTable& table, std::string_view key) {
@@ -91,6 +112,7 @@ KeyRing parse_key_ring(std::string_view text, const Key256& origin_public_key,
     std::ranges::transform(table.get_tables("generations"), std::back_inserter(generations),
                            read_generation);
     table.reject_unknown_keys();
+    if (!generations.empty()) generations.front().viewer_id_secret = parse_viewer_id_secret(text);
   }
   for (const Key256& seed : signing_seeds) {
     const Key256 public_key = derive_origin_public_key(seed);
@@ -107,6 +129,8 @@ std::string format_key_ring(const KeyRing& ring) {
       "# A key ring. Change it only with `fogrelay rotate`.\nactive_generation = {}\n"
       "first_accepted_generation = {}\nfirst_fog_generation = {}\n",
       phase.active, phase.first_accepted, phase.first_fog);
+  if (const std::optional<Key256>& secret = ring.get_generations().front().viewer_id_secret)
+    text += fmt::format("{}{}\n", viewer_id_secret_prefix, encode_base64url(*secret));
   for (const KeyGeneration& generation : ring.get_generations()) {
     text += fmt::format(
         "[[generations]]\nsecret = \"{}\"\norigin_public_key = \"{}\"\nsignature = \"{}\"\n",
@@ -127,10 +151,7 @@ std::string format_replaced_secrets(const std::vector<std::string>& key_texts) {
 }
 
 std::vector<std::string> parse_replaced_secrets(std::string_view text) {
-  const std::size_t offset = text.find(replaced_secrets_prefix);
-  if (offset == std::string_view::npos) return {};
-  text.remove_prefix(offset + replaced_secrets_prefix.size());
-  std::istringstream line{std::string{text.substr(0, text.find('\n'))}};
+  std::istringstream line{std::string{find_comment(text, replaced_secrets_prefix)}};
   return {std::istream_iterator<std::string>{line}, {}};
 }
 

@@ -24,6 +24,8 @@ constexpr std::string_view key_history_file_name = "deployed_hashes";
 constexpr std::string_view fog_token_issuer_file_name = "fog_token_issuer";
 // With it, a new secret names those that it replaces, so that servers keep their controls.
 constexpr std::string_view secret_history_file_name = "cluster_secret_history";
+// With it, a new secret keeps the ids of accounts, and so their revocations and session records.
+constexpr std::string_view viewer_id_secret_file_name = "viewer_id_secret";
 
 std::string read_optional_file(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 16 << 20;
@@ -81,6 +83,11 @@ void record_cluster_secret(const std::filesystem::path& directory) {
   const KeyRing ring =
       parse_key_file(directory / cluster_secret_file_name,
                      [](std::string_view text) { return config::parse_key_ring(text, {}); });
+  const std::filesystem::path id_path = directory / viewer_id_secret_file_name;
+  if (const std::string text = config::format_key(ring.get_viewer_id_secret()) + '\n';
+      read_optional_file(id_path) != text) {
+    posix::write_text_file(id_path, text, posix::FileAccess::owner_only);
+  }
   const std::string line =
       config::format_key(ring.get_generations().front().certificate.server_public_key) + '\n';
   const std::filesystem::path path = directory / secret_history_file_name;
@@ -119,8 +126,11 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
       !std::filesystem::exists(directory / fog_token_issuer_file_name)) {
     record_fog_token_issuer(directory);
   }
-  const auto ring = make_key_ring(generate_system_seed(), read_key_file(seed_path));
-  add_missing_file(secret_path, config::format_key_ring(*ring) +
+  KeyGeneration generation =
+      make_key_ring(generate_system_seed(), read_key_file(seed_path))->get_active();
+  if (const auto path = directory / viewer_id_secret_file_name; std::filesystem::exists(path))
+    generation.viewer_id_secret = read_key_file(path);
+  add_missing_file(secret_path, config::format_key_ring(KeyRing{{generation}}) +
                                     config::format_replaced_secrets(earlier_secrets));
   record_cluster_secret(directory);
   return created_paths;
