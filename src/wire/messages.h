@@ -78,7 +78,8 @@ struct PlaybackReport {
   std::uint32_t playing_age_s = 0;  // Since the first admission of any session, rounded up.
   std::uint32_t session_age_s = 0;  // Since the first update with this player_id, rounded up.
   ViewerPresence presence{};
-  bool has_cdn = false;  // The viewer plays from a CDN while the player has no stream.
+  bool has_cdn = false;              // The viewer plays from a CDN while the player has no stream.
+  bool has_uncounted_start = false;  // No home edge has answered an update since the admission.
 };
 
 // The renditions that a player cannot decode.

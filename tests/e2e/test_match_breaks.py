@@ -3,9 +3,12 @@
 import os
 import shutil
 import signal
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from cluster import wait_for_playback
+from fleet import parse_csv
 from operator_commands import Operator, find_free_address
 from processes import wait_until
 from test_origin_failover import wait_for_leader
@@ -99,6 +102,50 @@ def test_player_ends_a_match_whose_serial_the_servers_have_lost(start_cluster):
     operator.send_control("start-match")
     wait_for_playback([player], 1)
     assert len(player.read_events("ended")) == 1
+
+
+@pytest.mark.parametrize("is_match_running", [False, True])
+def test_credit_names_the_match_after_a_restore_has_lowered_its_serial(
+    start_cluster, tmp_path, is_match_running: bool
+) -> None:
+    options = ["--site-count", 1, "--fog-count", 1, "--set", "receipt_interval_ms=500"]
+    cluster = start_cluster("--mean-rate-kbps", 500, *options)
+    cluster.kill_member(*cluster.get_members("player"))
+    operator = Operator(cluster)
+    servers = [cluster.get_members(role)[0] for role in ("origin", "edge", "scheduler")]
+
+    def restart_servers(change_directory: Callable[[Path], object]) -> None:
+        for server in servers:
+            cluster.kill_member(server, signal.SIGTERM)
+            change_directory(cluster.directory / "data" / server.name)
+        for server in servers:
+            cluster.restart_member(server)
+        for server in servers:
+            operator.wait_until_ready(server)
+
+    def restore_directory(path: Path) -> None:
+        shutil.rmtree(path)
+        (tmp_path / "backup" / path.name).rename(path)
+
+    def start_next_match() -> None:
+        operator.send_control("end-match")
+        operator.send_control("start-match")
+
+    def count_named_bytes() -> int:
+        rows = parse_csv(operator.run_command("fleet", "export", "--by", "match", check=False))
+        return sum(int(row["fog_bytes"]) for row in rows if row["match"].startswith("main@"))
+
+    start_next_match()
+    restart_servers(lambda path: shutil.copytree(path, tmp_path / "backup" / path.name))
+    for _ in range(3):
+        start_next_match()
+    player = cluster.start_player()
+    wait_for_playback([player], 1)
+    if not is_match_running:
+        operator.send_control("end-match")
+        wait_until(lambda: player.read_events("ended"), "the ended event")
+    restart_servers(restore_directory)
+    wait_until(count_named_bytes, "credit for the restored match", 60, interval_s=0.5)
 
 
 def test_single_standby_confirms_no_match_command(start_cluster):

@@ -139,7 +139,10 @@ void ViewerMeter::add_admission(TimePoint now, const edge::PlayerSample& sample,
   const PlayerUpdate& update = sample.update;
   const TimePoint admission_time = now - clamp_age(update.session_age);
   first_admission_time_ = std::min(first_admission_time_, admission_time);
-  if (!std::exchange(player.has_started, true) && update.session_age < viewer_silence_timeout) {
+  // A player of 0.4.0 does not report whether another edge has counted its start.
+  const bool is_start = update.report ? update.report->has_uncounted_start
+                                      : update.session_age < viewer_silence_timeout;
+  if (!std::exchange(player.has_started, true) && is_start) {
     if (const auto match = match_start_times_.find(sample.stream_name);
         match != match_start_times_.end())
       player.request_time = std::max(player.request_time, match->second);

@@ -122,7 +122,9 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
   void try_change_account(TimePoint now) {
-    if (!reconnect_deadline_) reconnect_deadline_ = now + reconnect_timeout;
+    // Only this session can report its last counts, and the next one could not join yet.
+    if (!reconnect_deadline_ || session_->are_edges_silent(now))
+      reconnect_deadline_ = now + reconnect_timeout;
     if (!restart_time_ && now < *reconnect_deadline_ && session_->is_channel_stale(now)) return;
     has_new_account_ = false;
     reconnect_deadline_.reset();

@@ -13,6 +13,8 @@ class Session : public Player {
   [[nodiscard]] virtual Bytes get_lease() const = 0;
   // True if the home edge may have closed the channel that would carry the session's last counts.
   [[nodiscard]] virtual bool is_channel_stale(TimePoint /*now*/) const { return false; }
+  // True if every edge has left requests unanswered, so that no session could join.
+  [[nodiscard]] virtual bool are_edges_silent(TimePoint /*now*/) const { return false; }
   // True from the end of a lease after an absence until the next admission.
   [[nodiscard]] virtual bool is_rejoining() const { return false; }
   // True once an edge has asked the player to leave, because of `set-rollout`.

@@ -335,21 +335,27 @@ void PlaybackLog::add_range(const MissedRange& range) {
   output_.report_notice(PlayerNotice::gap, std::to_string(dropped_range->first.value));
 }
 
+bool PlaybackLog::has_lowered_serial(const IndexRecord& span) const {
+  return match_ && match_epoch_ && span.first_sequence.get_epoch() > *match_epoch_ &&
+         span.match.stream_id == match_->stream_id && span.match.serial < match_->serial;
+}
+
+std::optional<MatchId> PlaybackLog::find_published_match() const {
+  const IndexRecord* span = index_.get_chain(track_id_).find_newest_record();
+  return span != nullptr && has_lowered_serial(*span) ? span->match.get_match() : match_;
+}
+
 // Servers that have lost their state count the serials anew, and match_ would cover their break.
 // The match continues under the serial before that break, once its earlier chunks are released.
 void PlaybackLog::follow_lowered_serial() {
   if (!match_ || !match_epoch_ || position_.get_epoch() <= *match_epoch_) return;
   const RecordChain& chain = index_.get_chain(track_id_);
-  const auto is_lowered = [&](const IndexRecord& span) {
-    return span.first_sequence.get_epoch() > *match_epoch_ &&
-           span.match.stream_id == match_->stream_id && span.match.serial < match_->serial;
-  };
   const auto end = std::ranges::find_if(chain.get_records(), [&](const auto& entry) {
-    return is_lowered(entry.second) && is_break(entry.second.match);
+    return has_lowered_serial(entry.second) && is_break(entry.second.match);
   });
   if (end == chain.get_records().end()) return;
   const auto start = std::ranges::find_if(
-      chain.get_records(), [&](const auto& entry) { return is_lowered(entry.second); });
+      chain.get_records(), [&](const auto& entry) { return has_lowered_serial(entry.second); });
   const auto first = SequenceNumber::from_parts(start->second.first_sequence.get_epoch(), 0);
   if (position_ < first) return;
   const MatchId match = end->second.match.get_match();

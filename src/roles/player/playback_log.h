@@ -85,6 +85,8 @@ class PlaybackLog {
   [[nodiscard]] bool precedes_match(TrackId track_id, SequenceNumber sequence) const;
   // The match of the latest admission, until end_match.
   [[nodiscard]] const std::optional<MatchId>& get_match() const { return match_; }
+  // The same match, under the serial that the servers now have for it.
+  [[nodiscard]] std::optional<MatchId> find_published_match() const;
   [[nodiscard]] const StreamIndex& get_index() const { return index_; }
   // What the index knows of the track's chunks of the match from `first` on.
   [[nodiscard]] RangeResolution find_chunks(TrackId track_id, SequenceNumber first) const {
@@ -138,6 +140,7 @@ class PlaybackLog {
   void clear_position();
   void add_range(SequenceNumber first, SequenceNumber end, SkipCause cause = {});
   void add_range(const MissedRange& range);
+  [[nodiscard]] bool has_lowered_serial(const IndexRecord& span) const;
   void follow_lowered_serial();
   void log_missed_chunks();
   void log_overdue_chunks();

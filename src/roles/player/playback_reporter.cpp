@@ -28,6 +28,8 @@ void PlaybackReporter::start_session(std::optional<std::uint64_t> account) {
 
 void PlaybackReporter::record_admission(TimePoint now, const std::optional<MatchId>& match) {
   admission_time_ = now;
+  has_uncounted_start_ = true;
+  for (auto& [site_id, edge] : edges_) edge.start_report_time = infinite_future;
   first_admission_time_ = std::min(first_admission_time_, now);
   if (std::exchange(match_, match) != match) has_skipped_ = false;
 }
@@ -62,6 +64,12 @@ std::optional<PlaybackReport> PlaybackReporter::make_report(TimePoint now,
   if (!offer_ && can_accept && unaccepted_ != ViewerCounts{}) make_offer(now, target.site_id);
   PlaybackReport report = describe_counts(now, target.site_id);
   report.presence = assign_presence(now, target, is_admitted);
+  // An update at the time of the admission has no session age, so the edge would not count it.
+  if (has_uncounted_start_ && target.is_home && is_admitted && now > admission_time_) {
+    report.has_uncounted_start = true;
+    TimePoint& report_time = edges_[target.site_id].start_report_time;
+    report_time = std::min(report_time, now);
+  }
   // The edge may have counted an offer that has been withdrawn.
   if (!target.is_home && get_answer_time(target.site_id) == infinite_past) return std::nullopt;
   return report;
@@ -82,6 +90,7 @@ PlaybackReport PlaybackReporter::make_leaving_report(TimePoint now, const Report
 
 bool PlaybackReporter::handle_answer(TimePoint now, std::uint32_t site_id, TimePoint send_time) {
   edges_[site_id].answer_time = answer_time_ = now;
+  if (send_time >= edges_[site_id].start_report_time) has_uncounted_start_ = false;
   if (offer_ && offer_->site_id == site_id && send_time >= offer_->send_time) accept_offer();
   if (counting_site_id_ != site_id || send_time < release_time_) return false;
   counting_site_id_.reset();

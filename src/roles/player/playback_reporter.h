@@ -56,6 +56,7 @@ class PlaybackReporter {
   struct EdgeState {
     ViewerCounts accepted;
     TimePoint answer_time = infinite_past;
+    TimePoint start_report_time = infinite_future;  // Of the first report of the admission to it.
   };
   // A prefix of unaccepted_ and of delay_codes_.
   struct Offer {
@@ -94,6 +95,7 @@ class PlaybackReporter {
   TimePoint counting_start_time_;
   TimePoint release_time_ = infinite_future;  // Since when that edge is told not to count it.
   bool is_arriving_ = false;
+  bool has_uncounted_start_ = false;
 };
 
 }  // namespace fogrelay::player

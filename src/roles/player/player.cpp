@@ -241,8 +241,13 @@ class PlayerImpl final : public Session {
     const PlaybackCounters& counters = timeline_.get_counters();
     return !is_stopped_ && counters.played_count + counters.skipped_count > 0 &&
            std::ranges::none_of(edges_, [&](const EdgeConnection& edge) {
-             return edge.is_home && edge.echo_time > now - channel_idle_timeout / 2;
+             return edge.is_home && edge.echo_time > now - channel_idle_timeout / 2 &&
+                    !edge.is_silent(now);
            });
+  }
+  [[nodiscard]] bool are_edges_silent(TimePoint now) const override {
+    return std::ranges::all_of(edges_,
+                               [&](const EdgeConnection& edge) { return edge.is_silent(now); });
   }
   [[nodiscard]] bool needs_index_queries() const override {
     return is_shut_down_ || timeline_.get_log().awaits_cutoff() ||
@@ -407,8 +412,8 @@ class PlayerImpl final : public Session {
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, client_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
-    schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner(),
-                           get_fog_batch_size(now));
+    schedulers_.run_search(now, lease_.get_bytes(), timeline_.get_log().find_published_match(),
+                           edges_.get_current(), client_.get_planner(), get_fog_batch_size(now));
   }
 
   // A browser's handshakes with 20 fog nodes would fill a narrow line's queue. Direct stripes

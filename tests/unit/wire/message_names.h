@@ -25,7 +25,7 @@ BOOST_DESCRIBE_STRUCT(ViewerCounts, (), (played_count, skipped_count, first_skip
 BOOST_DESCRIBE_ENUM(ViewerPresence, elsewhere, counted, arriving)
 BOOST_DESCRIBE_STRUCT(PlaybackReport, (),
                       (accepted, offered, delay_ranks, playing_age_s, session_age_s, presence,
-                       has_cdn))
+                       has_cdn, has_uncounted_start))
 BOOST_DESCRIBE_STRUCT(RenditionExclusion, (), (track_ids, max_rate))
 BOOST_DESCRIBE_STRUCT(
     PlayerUpdate, (),

@@ -114,12 +114,13 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   }
 }
 
-void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
+void SchedulerClient::run_search(TimePoint now, const Bytes& lease,
+                                 const std::optional<MatchId>& match, const Connection& home_edge,
                                  const DirectPlanner& planner, std::uint32_t batch_size) {
   const Lease content = parse_lease(lease).value_or(Lease{});
   fog_.get_receipt_signer().match_tag = is_rehearsal_viewer(content.viewer_id)
                                             ? rehearsal_match_tag
-                                            : compute_match_tag(content.match);
+                                            : compute_match_tag(match.value_or(content.match));
   const bool is_batched = batch_size < data_stripe_count;
   const bool is_starved = planner.is_starved();
   if (!std::exchange(was_starved_, is_starved) && is_starved) {

@@ -27,8 +27,10 @@ class SchedulerClient {
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   // A starved player searches more often, and may release its fog stripes. A `batch_size` below
   // data_stripe_count limits the number of sources that connect at once.
-  void run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
-                  const DirectPlanner& planner, std::uint32_t batch_size);
+  // Receipts name `match`, because a lease keeps its serial if a restore lowers the servers'.
+  void run_search(TimePoint now, const Bytes& lease, const std::optional<MatchId>& match,
+                  const Connection& home_edge, const DirectPlanner& planner,
+                  std::uint32_t batch_size);
   // nullopt until an edge and a scheduler have answered.
   std::optional<NatType> detect_nat_type(const Connection& home_edge);
   void send_report(TimePoint now, ReceiverReport report, std::uint32_t scheduler_mask);

@@ -70,6 +70,20 @@ class EdgeMeters {
   sessions::ViewerTotals earlier_totals_;
 };
 
+TEST(PlaybackCountTest, StartCountsOnceIfTheEdgeRestartsJustAfterIt) {
+  SmallCluster cluster{{}, 100, 0};
+  EdgeMeters meters{cluster};
+  const TestNode& player = cluster.add_player(true);
+  for (int count = 0; count < 50 && meters.get_totals().start_count == 0; ++count)
+    cluster.run_for(100ms);
+  cluster.run_for(100ms);
+  meters.restart_edge(0);
+  const int played_count = player.played_count;
+  cluster.run_for(10s);
+  ASSERT_GT(player.played_count, played_count);
+  EXPECT_EQ(meters.get_totals().start_count, 1);
+}
+
 TEST(PlaybackCountTest, LostUpdatesAndRepliesDoNotChangeTheEdgesCounts) {
   SmallCluster cluster{{}, 100, 0};
   EdgeMeters meters{cluster};
@@ -149,6 +163,26 @@ TEST_F(SessionCountTest, NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost) {
   block_path(*edges[home_index], player);
   cluster.run_for(15s);
   expect_exact_records();
+}
+
+TEST_F(SessionCountTest, AccountThatIsLeftInAPartitionGetsItsLastCounts) {
+  const std::uint64_t first_viewer_id = viewer_id;
+  for (TestNode* edge : edges) block_path(player, *edge);
+  cluster.run_for(4s);
+  dynamic_cast<Player&>(*player.node).set_token(make_jwt("second"));
+  const int logged_count = player.played_count + player.skipped_count;
+  cluster.run_for(6s);
+  for (TestNode* edge : edges) edge->filter_datagram = {};
+  cluster.run_for(8s);
+  EXPECT_NE(viewer_id, first_viewer_id);
+  int recorded_count = 0;
+  for (sessions::SessionStore& store : stores) {
+    for (const nlohmann::json& record : store.find_records(first_viewer_id, 0, 10)) {
+      recorded_count += record.at("played").get<int>();
+      for (const int count : record.at("skipped")) recorded_count += count;
+    }
+  }
+  EXPECT_GE(recorded_count, logged_count);
 }
 
 TEST_F(SessionCountTest, NewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
