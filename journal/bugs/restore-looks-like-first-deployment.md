@@ -18,7 +18,11 @@ thought that no program can tell the two apart. Their metadata can: `never-deplo
 The same mistake had two more forms. With an unchanged list of sites, an erased origin took any deployment for the first, so each later `deploy` now leaves the file `redeployed` on all machines.
 And a replaced `cluster_secret` made `configure` write `never-deployed` again.
 
-**Cost and limit.** If the directory is copied, or its keys get another owner or mode, before the first `deploy`, that deployment waits for all sites. A snapshot of the whole file system preserves the change
-time. Servers that lose their state directories after the only `deploy`, while all others are off, also still look like a first deployment.
+**Cost and limit.** If the directory is copied, or its keys get another owner or mode, before the first `deploy`, that deployment waits for all sites.
 
-**Tests.** `test_copy_from_before_the_first_deployment_is_no_first_deployment` and `test_redeployed_servers_with_empty_disks_wait_for_the_absent_site`.
+**Third fix.** Servers that lost their state directories after the only `deploy` still looked like a first deployment, and so did a snapshot of the operator's file system, which preserves the change time. Each server now creates a file in
+`/etc/fogrelay/started/` once it has had the controls, and treats that like `redeployed`. A marker from `deploy` would race with the first start, and a time limit would be a guess.
+
+**What cannot be fixed.** If such a snapshot is deployed to machines that are erased whole, while all others are off, every disk that takes part equals that of the first deployment.
+
+**Tests.** `test_copy_from_before_the_first_deployment_is_no_first_deployment` and `test_deployed_servers_with_empty_disks_wait_for_the_absent_site`.

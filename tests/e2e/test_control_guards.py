@@ -1,10 +1,12 @@
 """The controls' guards and arguments hold for concurrent operators and at the documented limits."""
 
 import json
+import re
 import shutil
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from key_rotation import rotate_cluster_keys
 from operator_commands import Operator
 from processes import wait_until
@@ -153,14 +155,22 @@ def test_new_origin_waits_for_sites_only_after_the_first_deployment(start_cluste
     operator.wait_until_ready(edge)
 
 
-def test_redeployed_servers_with_empty_disks_wait_for_the_absent_site(start_cluster) -> None:
-    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+@pytest.mark.parametrize("is_redeployed", [True, False])
+def test_deployed_servers_with_empty_disks_wait_for_the_absent_site(
+    start_cluster, tmp_path, is_redeployed: bool
+) -> None:
+    marker_directory = tmp_path / "deployed" / "started"
+    marker_directory.parent.mkdir()
+    if not is_redeployed:
+        marker_directory.mkdir()
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2, directory=marker_directory.parent)
     operator, (origin,) = Operator(cluster), cluster.get_members("origin")
     edges, schedulers = cluster.get_members("edge"), cluster.get_members("scheduler")
     operator.send_control("revoke-accounts", "unpaid")
     for server in (origin, *edges, *schedulers):
         cluster.kill_member(server)
-    (cluster.directory / "redeployed").touch()
+    if is_redeployed:
+        (cluster.directory / "redeployed").touch()
     for server in (origin, edges[0], schedulers[0]):
         shutil.rmtree(cluster.directory / "data" / server.name)
         cluster.restart_member(server)
@@ -168,6 +178,32 @@ def test_redeployed_servers_with_empty_disks_wait_for_the_absent_site(start_clus
     wait_until(lambda: edges[0].get_metrics()["uptime_seconds"] > 4, "4 s of uptime")
     assert edges[0].get_metrics()["controls_catching_up"] == 1
     cluster.restart_member(edges[1])
+    operator.wait_until_ready(edges[0])
+    operator.wait_for_summary(controls=["1 revoked account"])
+
+
+def test_set_sites_ends_the_wait_for_the_controls_of_a_lost_site(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    edges, schedulers = cluster.get_members("edge"), cluster.get_members("scheduler")
+    operator.send_control("revoke-accounts", "unpaid")
+    for server in (origin, *edges, *schedulers):
+        cluster.kill_member(server)
+    shutil.rmtree(cluster.directory / "data" / origin.name)
+    (cluster.directory / "redeployed").touch()
+    for server in (origin, edges[0], schedulers[0]):
+        cluster.restart_member(server)
+    wait_until(
+        lambda: sum("metrics" in server for server in operator.get_status()["servers"]) == 3,
+        "the status of three servers",
+    )
+    assert edges[0].get_metrics()["controls_catching_up"] == 1
+    cluster_path = cluster.directory / "cluster.toml"
+    for path in (cluster_path, operator.config_path):
+        path.write_text(re.sub(r"\[\[sites]]\nid = 1\n.*\n.*\n", "", path.read_text()))
+    cluster_path.write_text(f"site_list_version = 1\n{cluster_path.read_text()}")
+    seed_options = ["--signing-seed-file", cluster.directory / "keys" / "signing_seed"]
+    operator.send_control("set-sites", "--cluster-file", cluster_path, *seed_options)
     operator.wait_until_ready(edges[0])
     operator.wait_for_summary(controls=["1 revoked account"])
 

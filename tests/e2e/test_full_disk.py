@@ -55,16 +55,36 @@ def test_crash_on_a_full_disk_loses_no_audit_entry(cluster: Cluster) -> None:
     assert sum(entry["action"] == "set-expected-viewers" for entry in entries) == 30
 
 
-def test_restart_on_a_full_disk_loses_no_delivered_bytes(cluster: Cluster) -> None:
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_on_a_full_disk_loses_no_delivered_bytes(
+    cluster: Cluster, signal_number: signal.Signals
+) -> None:
     operator, (edge,) = Operator(cluster), cluster.get_members("edge")
     initial_count = sum(export_bytes(operator, "edge").values())
+    initial_paths = set((cluster.directory / "data" / edge.name).glob("deliveries/*.json"))
     filler_path = fill_disk(cluster)
     player = cluster.start_player()
     wait_for_playback([player], 0.2)
     player.stop()
     wait_until(lambda: edge.get_metrics()["deliveries_write_failed"], "a failed write")
-    cluster.kill_member(edge, signal.SIGTERM)
+    directory = cluster.directory / "data" / edge.name / "deliveries"
+    wait_until(lambda: set(directory.glob("*.json")) - initial_paths, "a new delivery file")
+    cluster.kill_member(edge, signal_number)
     filler_path.unlink()
     cluster.restart_member(edge)
     operator.wait_until_ready(edge)
     assert sum(export_bytes(operator, "edge").values()) > initial_count
+
+
+def test_crash_on_a_full_disk_loses_no_session_record(cluster: Cluster) -> None:
+    operator, (edge,) = Operator(cluster), cluster.get_members("edge")
+    fill_disk(cluster)
+    for account in ("first", "second"):  # The second process starts on the full disk.
+        player = cluster.start_player(token=cluster.issue_token("viewer", "--subject", account))
+        wait_for_playback([player], 4)
+        assert edge.get_metrics()["edge_sessions_write_failed"] == 1
+        cluster.kill_member(edge)
+        player.stop()
+        cluster.restart_member(edge)
+        operator.wait_until_ready(edge)
+        assert operator.run_command("sessions", account, "--json", check=False).stdout

@@ -1,12 +1,30 @@
-// Fuzzes the parsers of check-ins, enrolment codes, enrolments, updates and delivery files.
+// Fuzzes the parsers of check-ins, enrolment codes, enrolments, updates, delivery files and copy
+// times.
 #include <cstdlib>
 #include <tuple>
 
 #include "apps/config/enrolment.h"
 #include "apps/config/update_manifest.h"
+#include "apps/fleet/copy_times.h"
 #include "apps/fleet/delivery_directory.h"
 #include "control/json_parser.h"
 #include "transport/check_in.h"
+
+namespace {
+
+void check_copy_times(std::string_view text) {
+  using namespace fogrelay;
+  fleet::StoredCopyTimes times;
+  try {
+    times = fleet::parse_copy_times(parse_json(text));
+  } catch (const std::exception&) {
+    return;
+  }
+  const nlohmann::json json{{"start_time_s", times.start_time_s}, {"times_s", times.times_s}};
+  if (fleet::parse_copy_times(parse_json(json.dump())).times_s != times.times_s) std::abort();
+}
+
+}  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fogrelay;
@@ -32,6 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       text.find_first_of(std::string_view{"/\0", 2}) != std::string_view::npos) {
     std::abort();
   }
+  check_copy_times(text);
   fleet::DayFile file;
   try {
     const nlohmann::json json = parse_json(text);

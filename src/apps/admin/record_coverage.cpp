@@ -43,4 +43,12 @@ void from_json(const nlohmann::json& json, RecordCoverage& coverage) {
     coverage.first_viewer_time_s = read_time_s(json["first_viewer_time_s"]);
 }
 
+void to_json(nlohmann::json& json, const EdgeStarts& starts) {
+  json = {{"witness_time_s", starts.witness_time_s}, {"sites", starts.first_times_s}};
+}
+
+void from_json(const nlohmann::json& json, EdgeStarts& starts) {
+  starts = {read_time_s(json.at("witness_time_s")), read_site_times(json.at("sites"))};
+}
+
 }  // namespace fogrelay::admin

@@ -28,10 +28,19 @@ struct RecordCoverage {
   bool operator==(const RecordCoverage&) const = default;
 };
 
+// An origin's knowledge of the edges' first starts. Times are seconds since the Unix epoch.
+struct EdgeStarts {
+  std::int64_t witness_time_s = 0;  // Since when the origin's disk records the edges' disks.
+  // By site id: when the first of them began, if that was after witness_time_s.
+  std::map<std::uint32_t, std::int64_t> first_times_s;
+};
+
 inline constexpr std::int64_t max_power_loss_duration_s = 15;
 
 void to_json(nlohmann::json& json, const RecordCoverage& coverage);
 // Throws nlohmann::json::exception or std::invalid_argument.
 void from_json(const nlohmann::json& json, RecordCoverage& coverage);
+void to_json(nlohmann::json& json, const EdgeStarts& starts);
+void from_json(const nlohmann::json& json, EdgeStarts& starts);  // It throws the same.
 
 }  // namespace fogrelay::admin

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/map_lookup.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/time_text.h"
 
@@ -64,6 +65,22 @@ std::int64_t find_first_viewer_time_s(const std::vector<ServerReply>& replies) {
   return first_time_s;
 }
 
+// Returns the time of the edge's first start if every origin has recorded since `time_s` that it
+// had no earlier disk, and otherwise `time_s`.
+std::int64_t skip_time_before_first_start(const std::vector<ServerReply>& replies,
+                                          std::uint32_t site_id, std::int64_t time_s) {
+  std::optional<std::int64_t> first_time_s;
+  for (const ServerReply& reply : replies) {
+    if (reply.endpoint.name.role != Role::origin) continue;
+    if (!reply.status || !reply.status->edge_starts) return time_s;
+    const EdgeStarts& starts = *reply.status->edge_starts;
+    const std::int64_t* start_time_s = find_value(starts.first_times_s, site_id);
+    if (start_time_s == nullptr || starts.witness_time_s - tolerance_s > time_s) return time_s;
+    first_time_s = std::min(first_time_s.value_or(*start_time_s), *start_time_s);
+  }
+  return std::max(time_s, first_time_s.value_or(time_s));
+}
+
 }  // namespace
 
 SiteTimes find_removal_times_s(const std::vector<ServerReply>& replies) {
@@ -85,9 +102,10 @@ std::vector<RecordGap> find_record_gaps(const std::vector<ServerReply>& replies,
     if (role != Role::edge) continue;
     removed_times_s.erase(site_id);
     if (!reply.status || !reply.status->record_coverage) continue;
-    if (const auto text = describe_gap(
-            *reply.status->record_coverage,
-            {std::max(get_start_time_s(site_id), first_time_s), period.end_time_s}, now_s))
+    const std::int64_t start_time_s = skip_time_before_first_start(
+        replies, site_id, std::max(get_start_time_s(site_id), first_time_s));
+    if (const auto text =
+            describe_gap(*reply.status->record_coverage, {start_time_s, period.end_time_s}, now_s))
       gaps.push_back({site_id, fmt::format("site {} {}", site_id, *text)});
   }
   for (const auto& [site_id, time_s] : removed_times_s) {

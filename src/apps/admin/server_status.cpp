@@ -139,6 +139,7 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
                                {"metrics", write_metrics(group.metrics)}});
   }
   if (status.record_coverage) json["records"] = *status.record_coverage;
+  if (status.edge_starts) json["edge_starts"] = *status.edge_starts;
   json["controls"].erase("site_list");  // The metric edge_site_list_version stands for it.
   for (const TrackStatus& track : status.tracks) {
     json["tracks"].push_back({{"id", track.id},
@@ -178,6 +179,7 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
     }
   }
   if (json.contains("records")) status.record_coverage = json["records"].get<RecordCoverage>();
+  if (json.contains("edge_starts")) status.edge_starts = json["edge_starts"].get<EdgeStarts>();
   for (const auto& [name, serial] :
        json.value("committed_match_serials", std::map<std::string, std::uint32_t>{})) {
     status.committed_matches.set_serial(validate_stream_name(name), serial);

@@ -99,6 +99,7 @@ struct ServerStatus {
   AnnouncedSites announced_sites;               // From an origin.
   std::vector<ViewerGroupStatus> viewer_groups;
   std::optional<RecordCoverage> record_coverage;  // Of an edge.
+  std::optional<EdgeStarts> edge_starts;          // Of an origin.
   // In the stream index of an origin or an edge. Controls::matches has the requests.
   MatchTable committed_matches;
 

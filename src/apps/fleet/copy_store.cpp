@@ -3,10 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <fstream>
 
 #include "base/map_lookup.h"
+#include "drivers/posix/text_file.h"
 
 namespace fogrelay::fleet {
+namespace {
+
+constexpr std::string_view list_version_name = "list_version";
+
+}  // namespace
 
 std::vector<std::uint32_t> CopyStore::list_sites() {
   const std::scoped_lock lock{mutex_};
@@ -30,9 +37,11 @@ CopyStore::Copy& CopyStore::open_copy(std::uint32_t site_id) {
   } catch (const std::exception& error) {
     spdlog::warn("ignoring the checkpoint in {}: {}", directory.get_path().string(), error.what());
   }
+  std::uint32_t list_version = 0;
+  std::ifstream{directory.get_path() / list_version_name} >> list_version;
   return copies_
       .emplace(site_id, Copy{std::move(directory), std::move(checkpoint.state),
-                             std::move(checkpoint.changed_files)})
+                             std::move(checkpoint.changed_files), list_version})
       .first->second;
 }
 
@@ -99,6 +108,21 @@ bool CopyStore::store_file(std::uint32_t site_id, const std::string& name, const
   copy.directory.check_size();
   copy.directory.write_file(name, file);
   return true;
+}
+
+std::uint32_t CopyStore::get_list_version(std::uint32_t site_id) {
+  const std::scoped_lock lock{mutex_};
+  if (!std::filesystem::exists(path_ / std::to_string(site_id))) return 0;
+  return open_copy(site_id).list_version;
+}
+
+void CopyStore::store_list_version(std::uint32_t site_id, std::uint32_t version) {
+  const std::scoped_lock lock{mutex_};
+  Copy& copy = open_copy(site_id);
+  if (copy.list_version == version || !std::filesystem::exists(copy.directory.get_path())) return;
+  posix::write_text_file(copy.directory.get_path() / list_version_name, std::to_string(version),
+                         posix::FileAccess::owner_only);
+  copy.list_version = version;
 }
 
 void CopyStore::remove_site(std::uint32_t site_id) {

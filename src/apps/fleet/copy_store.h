@@ -23,6 +23,9 @@ class CopyStore {
                         std::map<std::string, DayFile> files);
   // Returns false if `file` cannot replace its copy.
   bool store_file(std::uint32_t site_id, const std::string& name, const DayFile& file);
+  // The version of the site list under which the copy was last current. Zero if none is stored.
+  [[nodiscard]] std::uint32_t get_list_version(std::uint32_t site_id);
+  void store_list_version(std::uint32_t site_id, std::uint32_t version);
   void remove_site(std::uint32_t site_id);
 
  private:
@@ -30,6 +33,7 @@ class CopyStore {
     DeliveryDirectory directory;
     nlohmann::json state;
     std::map<std::string, DayFile> unwritten_files;  // Only the checkpoint has them.
+    std::uint32_t list_version = 0;
   };
   // The rest need mutex_.
   Copy& open_copy(std::uint32_t site_id);

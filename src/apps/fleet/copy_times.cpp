@@ -13,13 +13,18 @@ constexpr std::size_t max_file_size = 1 << 20;
 
 }  // namespace
 
+StoredCopyTimes parse_copy_times(const nlohmann::json& json) {
+  return {json.at("start_time_s"), json.at("times_s")};
+}
+
 CopyTimes::CopyTimes(const std::filesystem::path& directory)
     : path_(directory / "copy_times"), start_time_s_(posix::get_wall_time() / 1s) {
   try {
     if (!std::filesystem::exists(path_)) return;
-    const nlohmann::json document = parse_json(posix::read_text_file(path_, max_file_size));
-    document.at("start_time_s").get_to(start_time_s_);
-    document.at("times_s").get_to(times_s_);
+    StoredCopyTimes stored =
+        parse_copy_times(parse_json(posix::read_text_file(path_, max_file_size)));
+    start_time_s_ = stored.start_time_s;
+    times_s_ = std::move(stored.times_s);
   } catch (const std::exception& error) {
     spdlog::error("cannot read {}: {}; replacing it", path_.string(), error.what());
   }

@@ -9,7 +9,16 @@
 
 namespace fogrelay::fleet {
 
-// Times are seconds since the Unix epoch. Thread-safe.
+// Times are seconds since the Unix epoch.
+struct StoredCopyTimes {
+  std::int64_t start_time_s = 0;  // When this disk began to record the times.
+  std::map<std::uint32_t, std::int64_t> times_s;
+};
+
+// Reads a result of CopyTimes::format_times. Throws nlohmann::json::exception.
+[[nodiscard]] StoredCopyTimes parse_copy_times(const nlohmann::json& json);
+
+// Thread-safe.
 class CopyTimes {
  public:
   explicit CopyTimes(const std::filesystem::path& directory);
@@ -18,7 +27,6 @@ class CopyTimes {
   void set_time(std::uint32_t site_id, std::int64_t time_s);
   // Does nothing without a change. A failure is logged.
   void write_file();
-  // Returns {"start_time_s", "times_s"}. The first is when this disk began to record the times.
   [[nodiscard]] nlohmann::json format_times() const;
 
  private:

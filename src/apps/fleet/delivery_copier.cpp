@@ -140,7 +140,7 @@ std::optional<std::string> DeliveryCopier::read_document(const FileRequest& requ
   // It is read before the files that it covers.
   const auto history_time_s = history_times_.find_stored_time_s(request.owner_site_id);
   if (!is_own) {
-    DirectorySnapshot snapshot = copies_.make_snapshot(request.owner_site_id);
+    DirectorySnapshot snapshot = describe_copy(request.owner_site_id);
     snapshot.history_time_s = history_time_s;
     return dump_json(snapshot);
   }
@@ -174,6 +174,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
     const std::optional<SiteNeighbors> neighbors = neighbors_;
     const auto next_id = neighbors ? std::optional{neighbors->next_id} : std::nullopt;
     const auto previous_id = neighbors ? std::optional{neighbors->previous_id} : std::nullopt;
+    const std::uint32_t list_version = neighbors ? neighbors->list_version : 0;
     Clock::time_point copy_time = Clock::now();
     Clock::time_point review_time = copy_time + config_.restore_interval;
     bool is_copy_failing = false;
@@ -193,7 +194,7 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
       }
       is_copy_failing =
           previous_id && attempt_task("copy the previous site's delivery files", is_copy_failing,
-                                      [&] { copy_files(stop_token, *previous_id); });
+                                      [&] { copy_files(stop_token, *previous_id, list_version); });
       history_times_.write_file();
       if (!is_copy_failing) copy_time = Clock::now();
       has_copy_failed_ = is_copy_failing && Clock::now() - copy_time >= config_.restore_interval;
@@ -212,6 +213,17 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
   }
 }
 
+// Under a site list since the last copy, the site may have had another next site.
+DirectorySnapshot DeliveryCopier::describe_copy(std::uint32_t site_id) {
+  DirectorySnapshot snapshot = copies_.make_snapshot(site_id);
+  const std::uint64_t copy_version = copies_.get_list_version(site_id);
+  const std::scoped_lock lock{mutex_};
+  if (!neighbors_) return snapshot;
+  const bool is_neighbor = site_id == neighbors_->previous_id || site_id == config_.site_id;
+  snapshot.is_superseded = neighbors_->list_version > copy_version + (is_neighbor ? 1 : 0);
+  return snapshot;
+}
+
 void DeliveryCopier::restore_state(const nlohmann::json& state) {
   if (has_restored_state_ || !state.is_object()) return;
   config_.restore_state(state, store_.trusts_state(state));
@@ -220,8 +232,9 @@ void DeliveryCopier::restore_state(const nlohmann::json& state) {
 
 void DeliveryCopier::restore_files(const std::stop_token& stop_token,
                                    std::optional<std::uint32_t> source_id) {
+  bool is_superseded = false;
   const auto restore_file = [&](const std::string& name, DayFile file) {
-    const bool is_restored = store_.restore_file(name, std::move(file));
+    const bool is_restored = store_.restore_file(name, std::move(file), is_superseded);
     if (is_restored)
       spdlog::warn("restored {} from its copy", (store_.get_directory() / name).string());
     return is_restored;
@@ -232,10 +245,12 @@ void DeliveryCopier::restore_files(const std::stop_token& stop_token,
     fetch_document(stop_token, *source_id, document);
     parse_json(document.content).get_to(remote);
     restore_state(remote.state);
+    is_superseded = remote.is_superseded;
   }
   // If the site and its next site have exchanged their machines, this one has the current copy.
   if (source_id && remote.state.is_null() && remote.versions.empty()) {
-    const DirectorySnapshot local = copies_.make_snapshot(config_.site_id);
+    const DirectorySnapshot local = describe_copy(config_.site_id);
+    is_superseded = local.is_superseded;
     restore_state(local.state);
     for (const auto& [name, version] : select_newer_files(local.versions, store_.list_versions())) {
       if (std::optional<DayFile> file = copies_.read_file(config_.site_id, name))
@@ -253,7 +268,8 @@ void DeliveryCopier::restore_files(const std::stop_token& stop_token,
   store_.finish_restore();
 }
 
-void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t source_id) {
+void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t source_id,
+                                std::uint32_t list_version) {
   previous_document_.owner_site_id = source_id;
   fetch_document(stop_token, source_id, previous_document_, copied_hash_);
   if (previous_document_.content_hash != copied_hash_ || !previous_snapshot_.is_restored)
@@ -285,6 +301,11 @@ void DeliveryCopier::copy_files(const std::stop_token& stop_token, std::uint32_t
     history_times_.lower_time(source_id, *previous_snapshot_.history_time_s);
     history_times_.write_file();
   }
+  // A site with an empty disk may not have taken the files of a superseded copy yet.
+  if (copies_.get_list_version(source_id) != list_version &&
+      select_newer_files(copies_.make_snapshot(source_id).versions, previous_snapshot_.versions)
+          .empty())
+    copies_.store_list_version(source_id, list_version);
   copied_hash_ = previous_document_.content_hash;
   copy_times_.set_time(source_id, posix::get_wall_time() / 1s);
   if (previous_snapshot_.is_drained) set_drained_site(source_id);
@@ -295,15 +316,15 @@ void DeliveryCopier::adopt_files(std::optional<std::uint32_t> previous_id) {
   for (const std::uint32_t site_id : copies_.list_sites()) {
     const bool is_previous = site_id == previous_id;
     if (is_previous ? !previous_snapshot_.is_restored : !has_restored_files_) continue;
-    FileVersions files =
-        select_newer_files(copies_.make_snapshot(site_id).versions, store_.list_versions());
+    const DirectorySnapshot copy = describe_copy(site_id);
+    FileVersions files = select_newer_files(copy.versions, store_.list_versions());
     if (is_previous) files = select_newer_files(std::move(files), previous_snapshot_.versions);
     for (const auto& [name, version] : files) {
       std::optional<DayFile> file = copies_.read_file(site_id, name);
       // The running owner has got the receipts of any larger version again.
       if (file && is_previous && file->state == FileState::open &&
           file->site_ids == std::vector{site_id})
-        file->state = FileState::frozen;
+        file->state = copy.is_superseded ? FileState::closed : FileState::frozen;
       if (file && store_.adopt_file(name, std::move(*file), site_id))
         spdlog::info("adopted the delivery file {} of site {}", name, site_id);
     }

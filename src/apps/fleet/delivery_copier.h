@@ -21,6 +21,7 @@ namespace fogrelay::fleet {
 struct SiteNeighbors {
   std::uint32_t previous_id = 0;
   std::uint32_t next_id = 0;
+  std::uint32_t list_version = 0;
 
   bool operator==(const SiteNeighbors&) const = default;
 };
@@ -81,9 +82,12 @@ class DeliveryCopier {
 
   void run_client(const std::stop_token& stop_token);
   // The rest throw std::exception if the site of `source_id` does not answer, or a write fails.
+  // Of the copy of the site's files, with is_superseded.
+  [[nodiscard]] DirectorySnapshot describe_copy(std::uint32_t site_id);
   void restore_state(const nlohmann::json& state);
   void restore_files(const std::stop_token& stop_token, std::optional<std::uint32_t> source_id);
-  void copy_files(const std::stop_token& stop_token, std::uint32_t source_id);
+  void copy_files(const std::stop_token& stop_token, std::uint32_t source_id,
+                  std::uint32_t list_version);
   void adopt_files(std::optional<std::uint32_t> previous_id);
   // Fetches `files`, newest first, and returns those for which it had no time.
   FileVersions pull_files(const std::stop_token& stop_token, std::uint32_t source_id,

@@ -35,6 +35,7 @@ void to_json(nlohmann::json& json, const DirectorySnapshot& snapshot) {
           {"files", format_files(snapshot.changed_files)},
           {"is_restored", snapshot.is_restored},
           {"is_drained", snapshot.is_drained}};
+  if (snapshot.is_superseded) json["is_superseded"] = true;
   if (snapshot.history_time_s) json["history_time_s"] = *snapshot.history_time_s;
 }
 
@@ -44,6 +45,7 @@ void from_json(const nlohmann::json& json, DirectorySnapshot& snapshot) {
   snapshot.changed_files = parse_files(json.at("files"));
   snapshot.is_restored = json.at("is_restored");
   snapshot.is_drained = json.value("is_drained", false);
+  snapshot.is_superseded = json.value("is_superseded", false);
   snapshot.history_time_s.reset();
   if (json.contains("history_time_s"))
     snapshot.history_time_s = json["history_time_s"].get<std::int64_t>();

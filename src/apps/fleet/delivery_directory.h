@@ -13,8 +13,9 @@ struct DirectorySnapshot {
   nlohmann::json state;  // Of the checkpoint, or null.
   FileVersions versions;
   std::map<std::string, DayFile> changed_files;  // By name. They must be stored with `state`.
-  bool is_restored = false;  // The owner has taken all that it accepts of the copies.
-  bool is_drained = false;   // The owner gets no further bytes.
+  bool is_restored = false;    // The owner has taken all that it accepts of the copies.
+  bool is_drained = false;     // The owner gets no further bytes.
+  bool is_superseded = false;  // Of a copy: another site may have confirmed later versions.
   std::optional<std::int64_t> history_time_s;  // Of `versions`. See HistoryTimes.
 };
 void to_json(nlohmann::json& json, const DirectorySnapshot& snapshot);

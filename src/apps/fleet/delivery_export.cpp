@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "apps/fleet/copy_times.h"
 #include "base/map_lookup.h"
 #include "base/printable_text.h"
 #include "drivers/posix/time_text.h"
@@ -71,8 +72,9 @@ void DeliveryExport::add_answer(std::uint32_t site_id, const nlohmann::json& ans
   Server server;
   add_totals(server.totals, answer.at("totals"));
   if (answer.contains("copy_times")) {
-    server.start_time_s = answer["copy_times"].at("start_time_s").get<std::int64_t>();
-    answer["copy_times"].at("times_s").get_to(server.copy_times_s);
+    StoredCopyTimes times = parse_copy_times(answer["copy_times"]);
+    server.start_time_s = times.start_time_s;
+    server.copy_times_s = std::move(times.times_s);
   }
   server.history_times_s = answer.value("history_times_s", SiteTimes{});
   std::vector<std::pair<std::string, Candidate>> candidates;

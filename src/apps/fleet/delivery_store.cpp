@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t month_text_size = 7;
 constexpr std::string_view identity_name = "identity";
+constexpr std::uintmax_t reserve_size = 4 << 20;  // A full site's checkpoint has about 1 MB.
 
 std::string make_file_key(const std::string& day, const std::string& match) {
   return match.empty() ? day : day + '.' + match;
@@ -32,7 +33,8 @@ void validate_period(const std::string& period) {
   }
 }
 
-DeliveryStore::DeliveryStore(StoreConfig config) : config_(std::move(config)) {
+DeliveryStore::DeliveryStore(StoreConfig config)
+    : config_(std::move(config)), reserve_(config_.directory.string() + "-reserve", reserve_size) {
   read_identity();
   recover_checkpoint();
   thread_ = std::jthread{std::bind_front(&DeliveryStore::run_writer, this)};
@@ -162,7 +164,7 @@ DeliveryStore::Offer DeliveryStore::make_offer() {
   return offer;
 }
 
-bool DeliveryStore::restore_file(const std::string& name, DayFile file) {
+bool DeliveryStore::restore_file(const std::string& name, DayFile file, bool is_superseded) {
   const std::scoped_lock lock{file_mutex_};
   for (auto& [key, active] : files_) {
     if (active.name != name) continue;
@@ -173,8 +175,9 @@ bool DeliveryStore::restore_file(const std::string& name, DayFile file) {
       std::filesystem::exists(config_.directory / name) && !directory_.read_file(name);
   if (!is_new_ && !is_damaged && file.mac != compute_file_mac(key_, name, file)) return false;
   if (file.site_ids.empty()) file.add_site(config_.site_id);
+  const bool is_frozen = is_new_ && config_.freezes_restored_files && !is_superseded;
   if (file.site_ids.front() == config_.site_id && file.state != FileState::frozen)
-    file.state = is_new_ && config_.freezes_restored_files ? FileState::frozen : FileState::closed;
+    file.state = is_frozen ? FileState::frozen : FileState::closed;
   return import_file(name, std::move(file));
 }
 
@@ -291,6 +294,17 @@ void DeliveryStore::apply_pending_changes() {
   has_open_files_ = has_open_files || !pending_totals_.empty();
 }
 
+void DeliveryStore::store_changes(const std::map<std::string, DayFile>& changed_files) {
+  write_identity();
+  update_earlier_files();
+  if (is_checkpoint_stored_) {
+    for (const auto& [name, file] : changed_files) directory_.write_file(name, file);
+  } else {
+    directory_.write_checkpoint(state_, changed_files, checkpoint_.handle_sync);
+  }
+  is_checkpoint_stored_ = true;
+}
+
 void DeliveryStore::write_files(const std::string& period) {
   apply_pending_changes();
   std::map<std::string, DayFile> changed_files;
@@ -298,14 +312,7 @@ void DeliveryStore::write_files(const std::string& period) {
     if (!active.is_stored) changed_files[active.name] = active.file;
   }
   try {
-    write_identity();
-    update_earlier_files();
-    if (is_checkpoint_stored_) {
-      for (const auto& [name, file] : changed_files) directory_.write_file(name, file);
-    } else {
-      directory_.write_checkpoint(state_, changed_files, checkpoint_.handle_sync);
-    }
-    is_checkpoint_stored_ = true;
+    reserve_.run_write([&] { store_changes(changed_files); });
     for (auto& [key, active] : files_) active.is_stored = true;
     if (std::exchange(has_new_file_, false)) remove_expired_files(config_.directory);
   } catch (const std::system_error&) {

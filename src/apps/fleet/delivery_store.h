@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "apps/fleet/delivery_directory.h"
+#include "drivers/posix/disk_reserve.h"
 
 namespace fogrelay::fleet {
 
@@ -63,8 +64,11 @@ class DeliveryStore {
   void set_drained(bool is_drained) {
     if (is_drained_.exchange(is_drained) != is_drained) invalidate_copy();
   }
-  // True while some bytes are only in memory because the last write has failed.
-  [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
+  // True while some bytes are only in memory because the last write has failed, or while writes
+  // depend on the reserve of a full disk.
+  [[nodiscard]] bool has_write_failed() const {
+    return has_write_failed_ || reserve_.is_disk_full();
+  }
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return config_.directory; }
   [[nodiscard]] std::uint32_t get_site_id() const { return config_.site_id; }
@@ -83,7 +87,8 @@ class DeliveryStore {
   [[nodiscard]] bool trusts_state(const nlohmann::json& state) const;
   // These two return false if they refuse `file`, and throw std::system_error. restore_file is for
   // a copy of this site's file, and adopt_file for one of the site `source_id`.
-  bool restore_file(const std::string& name, DayFile file);
+  // A file of a superseded copy is not frozen, because its larger versions may be confirmed ones.
+  bool restore_file(const std::string& name, DayFile file, bool is_superseded = false);
   bool adopt_file(const std::string& name, DayFile file, std::uint32_t source_id);
   void finish_restore();
 
@@ -106,9 +111,11 @@ class DeliveryStore {
   void apply_pending_changes();
   // Throws only for a day that starts with `period`.
   void write_files(const std::string& period);
+  void store_changes(const std::map<std::string, DayFile>& changed_files);
   bool import_file(const std::string& name, DayFile file);
 
   const StoreConfig config_;
+  posix::DiskReserve reserve_;
   nlohmann::json recovered_state_;
   Key128 key_{};  // Constant after the constructor.
   std::atomic<bool> is_new_ = true;

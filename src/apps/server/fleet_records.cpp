@@ -36,13 +36,15 @@ std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
 }
 
 std::optional<fleet::SiteNeighbors> find_neighbors(std::vector<std::uint32_t> site_ids,
+                                                   std::uint32_t list_version,
                                                    std::uint32_t site_id) {
   std::ranges::sort(site_ids);
   const auto index =
       static_cast<std::size_t>(std::ranges::find(site_ids, site_id) - site_ids.begin());
   const std::size_t count = site_ids.size();
   if (index == count || count == 1) return std::nullopt;
-  return fleet::SiteNeighbors{site_ids[(index + count - 1) % count], site_ids[(index + 1) % count]};
+  return fleet::SiteNeighbors{site_ids[(index + count - 1) % count], site_ids[(index + 1) % count],
+                              list_version};
 }
 
 }  // namespace
@@ -196,15 +198,14 @@ void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventL
 }
 
 void FleetRecords::start_copier(Role role, fleet::CopierConfig config, const Settings& settings,
-                                const std::function<std::vector<std::uint32_t>()>& list_site_ids,
-                                posix::EventLoop& loop) {
+                                const NeighborFinder& find_site_neighbors, posix::EventLoop& loop) {
   config.copy_interval = std::min(max_copy_interval, settings.report_interval);
   config.restore_interval = receipt_periods_per_restore * get_receipt_period(settings);
   // Fog nodes repeat a receipt for this long.
   if (role == Role::scheduler)
     config.adopted_copy_retention = get_receipt_period(settings) + max_receipt_age;
-  const auto update_neighbors = [this, list_site_ids, site_id = config.site_id] {
-    const std::optional<fleet::SiteNeighbors> neighbors = find_neighbors(list_site_ids(), site_id);
+  const auto update_neighbors = [this, find_site_neighbors] {
+    const std::optional<fleet::SiteNeighbors> neighbors = find_site_neighbors();
     has_neighbors_ = neighbors.has_value();
     return neighbors;
   };
@@ -243,10 +244,13 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
       collect_deliveries_();
     });
   };
+  const auto find_site_neighbors = [&exchange, site_id = config.site_id] {
+    return find_neighbors(exchange.get_site_ids(), exchange.get_site_list_version(), site_id);
+  };
   start_copier(
       Role::scheduler,
       {.site_id = config.site_id, .send_message = send_message, .restore_state = restore_state},
-      config.cluster->settings, [&exchange] { return exchange.get_site_ids(); }, loop);
+      config.cluster->settings, find_site_neighbors, loop);
   scheduler.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &*copier_));
   if (has_neighbors_) ledger.defer_serials_before(start_wall_time_);
   const auto process_id =
@@ -275,13 +279,13 @@ FleetRecords::FleetRecords(edge::Edge& edge, std::uint32_t site_id,
       edge.send_file_message(now, destination_id, message);
     });
   };
-  const auto list_site_ids = [&edge] {
+  const auto find_site_neighbors = [&edge, site_id] {
     std::vector<std::uint32_t> site_ids;
     for (const Site& site : edge.get_cluster().sites) site_ids.push_back(site.id);
-    return site_ids;
+    return find_neighbors(std::move(site_ids), edge.get_cluster().site_list_version, site_id);
   };
   start_copier(Role::edge, {.site_id = site_id, .send_message = send_message},
-               edge.get_cluster().settings, list_site_ids, loop);
+               edge.get_cluster().settings, find_site_neighbors, loop);
   edge.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &*copier_));
 }
 

@@ -28,12 +28,13 @@ class FleetRecords {
   void extend_target(admin::AdminTarget& target);
 
  private:
+  using NeighborFinder = std::function<std::optional<fleet::SiteNeighbors>()>;
+
   FleetRecords(fleet::StoreConfig config, posix::EventLoop& loop);
 
-  // `list_site_ids` runs on the role's thread. The metric's name starts with `role`.
+  // `find_site_neighbors` runs on the role's thread. The metric's name starts with `role`.
   void start_copier(Role role, fleet::CopierConfig config, const Settings& settings,
-                    const std::function<std::vector<std::uint32_t>()>& list_site_ids,
-                    posix::EventLoop& loop);
+                    const NeighborFinder& find_site_neighbors, posix::EventLoop& loop);
   // Adds `state`, which is that of a checkpoint, to the ledger. Unless `is_trusted`, it affects
   // only the serials from before this process.
   void restore_ledger(scheduler::DeliveryLedger& ledger, const nlohmann::json& state,

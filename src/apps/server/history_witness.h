@@ -24,6 +24,7 @@ class HistoryWitness {
 
   fleet::HistoryTimes edge_times_;
   fleet::HistoryTimes scheduler_times_;
+  fleet::HistoryTimes own_times_;  // Its only entry is when this record began.
   std::jthread write_thread_;
 };
 

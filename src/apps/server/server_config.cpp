@@ -78,7 +78,8 @@ ServerHostOptions read_host_options(const config_file::ConfigTable& table,
           table.find_path("operators_file")
               .value_or(secret_path ? secret_path->parent_path() / admin::operators_file_name : ""),
       .replaced_secrets = config::parse_replaced_secrets(table.get_secret("cluster_secret")),
-      .is_redeployed = std::filesystem::exists(table.get_directory() / "redeployed")};
+      .is_redeployed = std::filesystem::exists(table.get_directory() / "redeployed"),
+      .start_marker_directory = table.get_directory() / "started"};
 }
 
 // The first `deploy` of a cluster leaves a copy of its cluster file on each origin.

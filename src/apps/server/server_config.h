@@ -28,6 +28,8 @@ struct ServerHostOptions {
   std::vector<std::string> replaced_secrets;  // From config::parse_replaced_secrets.
   AnnouncedSites first_sites;                 // Of the first deployment. Only origins read it.
   bool is_redeployed = false;  // `deploy` has run on a cluster that it had deployed before.
+  // If it exists, servers note there that they have had the controls. It outlasts their state.
+  std::filesystem::path start_marker_directory;
 };
 
 struct OriginFile {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
 #include <thread>
@@ -25,10 +26,10 @@
 #include "apps/server/state_file_writer.h"
 #include "apps/server/track_ids.h"
 #include "apps/server/viewer_service.h"
+#include "base/key_text.h"
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/descriptor_limit.h"
-#include "drivers/posix/disk_reserve.h"
 #include "drivers/posix/service.h"
 #include "drivers/posix/text_file.h"
 #include "drivers/posix/worker_pool.h"
@@ -38,8 +39,6 @@
 
 namespace fogrelay::server {
 namespace {
-
-constexpr std::size_t exit_reserve_size = 4 << 20;
 
 void run_logged_service(posix::EventLoop& loop, Node& node) {
   loop.add_periodic_task(250ms, [&node, was_ready = false](TimePoint) mutable {
@@ -117,21 +116,23 @@ class ServerHost {
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", format_server_name(name_),
                  format_address(loop_.get_local_address()));
-    // Its end leaves room for the last writes of the session records and the delivered bytes.
-    std::optional<posix::DiskReserve> exit_reserve;
     if (!options_.state_directory.empty()) {
       admin::AuditLog{options_.state_directory, name_}.reserve_space();
-      if (name_.role == Role::edge || name_.role == Role::scheduler)
-        exit_reserve.emplace(options_.state_directory / "exit-reserve", exit_reserve_size);
       admin::adopt_stored_controls(options_.state_directory, *config.keys, name_,
                                    options_.replaced_secrets);
     }
+    // A reused machine may have been started for another cluster.
+    const std::filesystem::path start_marker_path =
+        options_.start_marker_directory /
+        fmt::format(
+            "{}.{:.16}", get_role_name(name_.role),
+            format_key(config.keys->get_generations().front().certificate.server_public_key));
     admin::ReplicaHost replica{
         {.server = config,
          .name = name_,
          .origins = std::move(other_origins),
          .first_sites = options_.first_sites,
-         .is_redeployed = options_.is_redeployed,
+         .is_redeployed = options_.is_redeployed || exists(start_marker_path),
          .apply_controls = target.apply_controls,
          .get_committed_matches = target.get_committed_matches,
          .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path),
@@ -145,6 +146,15 @@ class ServerHost {
       replica.get_replica().set_history_time(find_history_time_s());
       if (!replica.is_catching_up()) observe_sites(replica.get_replica().get_site_ids());
     });
+    loop_.add_periodic_task(gossip_tick_interval,
+                            [&replica, start_marker_path,
+                             is_marked = !exists(options_.start_marker_directory) ||
+                                         exists(start_marker_path)](TimePoint) mutable {
+                              if (replica.is_catching_up() || std::exchange(is_marked, true))
+                                return;
+                              if (!std::ofstream{start_marker_path})
+                                spdlog::warn("cannot create {}", start_marker_path.string());
+                            });
     admin_config.replica = &replica;
     replica_ = &replica.get_replica();
     std::unique_ptr<admin::AdminServer> admin_server;

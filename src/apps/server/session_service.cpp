@@ -12,6 +12,13 @@ namespace {
 
 constexpr std::uintmax_t rehearsal_size_divisor = 20;
 
+// A viewer's records take about 7 KB in two hours, and a full site has a viewer for each Mbps.
+std::uintmax_t compute_reserve_size(Bitrate egress_cap) {
+  constexpr std::uintmax_t size_per_mbps = 7000;
+  return std::clamp<std::uintmax_t>(egress_cap.bits_per_second / 1'000'000 * size_per_mbps, 1 << 20,
+                                    256 << 20);
+}
+
 }  // namespace
 
 SessionService::SessionService(const std::filesystem::path& state_directory,
@@ -20,6 +27,7 @@ SessionService::SessionService(const std::filesystem::path& state_directory,
     : store_(state_directory / "sessions", limits),
       rehearsal_store_(state_directory / "rehearsal-sessions",
                        {limits.retention, limits.max_total_size / rehearsal_size_divisor}),
+      reserve_(state_directory / "sessions-reserve", compute_reserve_size(config.egress_cap)),
       keys_(*config.keys),
       thread_(start_periodic_thread(1s, [this] { write_records(posix::get_wall_time()); })) {
   config.observe_player = [this](TimePoint, const edge::PlayerSample& sample) {
@@ -37,8 +45,8 @@ SessionService::SessionService(const std::filesystem::path& state_directory,
                    "Players' updates that exceeded the limits of the session records.",
                    store_.get_dropped_count());
     sink.add_count("edge_sessions_write_failed",
-                   "1 while session records cannot be stored, so that a restart would lose them.",
-                   has_write_failed_.load());
+                   "1 while session records cannot be stored, or only in the disk's reserve.",
+                   has_write_failed_ || reserve_.is_disk_full());
   });
 }
 
@@ -60,7 +68,7 @@ sessions::SessionStore& SessionService::get_store(std::uint64_t viewer_id) {
 
 void SessionService::write_records(Duration wall_time) {
   try {
-    store_.write_records(wall_time);
+    reserve_.run_write([&] { store_.write_records(wall_time); });
     rehearsal_store_.write_records(wall_time);
     has_write_failed_ = false;
   } catch (const std::exception& error) {

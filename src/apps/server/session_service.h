@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "apps/sessions/session_store.h"
+#include "drivers/posix/disk_reserve.h"
 #include "drivers/posix/event_loop.h"
 
 namespace fogrelay::server {
@@ -24,6 +25,7 @@ class SessionService {
 
   sessions::SessionStore store_;
   sessions::SessionStore rehearsal_store_;  // So that a rehearsal displaces no real record.
+  posix::DiskReserve reserve_;
   KeyRing keys_;
   std::atomic<bool> has_write_failed_ = false;
   std::jthread thread_;

@@ -19,13 +19,14 @@ using enum sessions::ViewerState;
 constexpr Duration flush_interval = 50ms;
 constexpr double max_flush_burst_count = 100;
 constexpr Duration state_interval = 10s;  // Below admin::max_power_loss_duration_s.
+constexpr std::uintmax_t reserve_size = 2 << 20;
 
 std::int64_t get_time_s() { return posix::get_wall_time() / 1s; }
 
 // Logs the first of successive failures.
-void try_write(bool& has_failed, const auto& write) {
+void try_write(posix::DiskReserve& reserve, bool& has_failed, const auto& write) {
   try {
-    write();
+    reserve.run_write(write);
     has_failed = false;
   } catch (const std::exception& error) {
     if (!std::exchange(has_failed, true))
@@ -92,6 +93,7 @@ ViewerService::ViewerService(EdgeFile& file, posix::EventLoop& loop)
       interval_start_s_(get_interval_start_s()),
       flush_limit_(1 / to_seconds(flush_interval), max_flush_burst_count),
       directory_(file.host.state_directory / "viewers"),
+      reserve_(file.host.state_directory / "viewers-reserve", reserve_size),
       log_(directory_, file.session_limits.retention),
       state_(read_viewer_state(directory_, get_time_s())) {
   meter_.set_playout_deadline(file.config.cluster->settings.playout_deadline);
@@ -253,7 +255,7 @@ void ViewerService::collect_status(admin::ServerStatus& status) {
 }
 
 void ViewerService::write_log() {
-  try_write(has_write_failed_, [this] { log_.write_additions(); });
+  try_write(reserve_, has_write_failed_, [this] { log_.write_additions(); });
 }
 
 void ViewerService::sync_files(bool is_stopping) {
@@ -262,7 +264,7 @@ void ViewerService::sync_files(bool is_stopping) {
   const StoredViewerState state = state_;
   const bool is_active = !is_stopping && activity_time_ > now - state_interval;
   lock.unlock();
-  try_write(has_sync_failed_, [&] {
+  try_write(reserve_, has_sync_failed_, [&] {
     log_.sync_files();
     if (stored_state_ && stored_state_->coverage == state.coverage &&
         stored_state_->site_ids == state.site_ids && is_stored_as_active_ == is_active &&

@@ -8,6 +8,7 @@
 #include "apps/server/viewer_state_file.h"
 #include "apps/sessions/viewer_meter.h"
 #include "base/token_bucket.h"
+#include "drivers/posix/disk_reserve.h"
 
 namespace fogrelay::server {
 
@@ -42,6 +43,7 @@ class ViewerService {
   TokenBucket flush_limit_;
   std::map<std::string, Duration> match_start_times_;  // As in Controls.
   std::filesystem::path directory_;
+  posix::DiskReserve reserve_;
   sessions::ViewerLog log_;
   std::mutex mutex_;  // Guards the next two. It is never held during a write.
   StoredViewerState state_;

@@ -143,10 +143,17 @@ void SessionStore::write_snapshot(Duration wall_time) {
   entry->second.has_changed = false;
   const std::vector<SessionRecord> records = entry->second.list_records();
   lock.unlock();
+  try {
+    if (!snapshot_ || snapshot_->minute != minute)
+      snapshot_ = {minute, read_earlier_records(minute, 0, UINT64_MAX)};
+    write_minute(minute, records);
+  } catch (const std::exception&) {
+    lock.lock();
+    if (const auto table = tables_.find(minute); table != tables_.end())
+      table->second.has_changed = true;
+    throw;
+  }
   snapshot_time_ = wall_time;
-  if (!snapshot_ || snapshot_->minute != minute)
-    snapshot_ = {minute, read_earlier_records(minute, 0, UINT64_MAX)};
-  write_minute(minute, records);
 }
 
 std::vector<SessionRecord> SessionStore::read_earlier_records(Minute minute, std::uint64_t first_id,

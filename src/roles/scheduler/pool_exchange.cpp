@@ -36,6 +36,7 @@ void PoolExchange::set_sites(const ClusterInfo& cluster) {
   peers_.set_peers(std::move(sites));
   peer_indices_.clear();
   for (const Scheduler& peer : peers_) peer_indices_[peer.site.id] = peers_.get_index(peer);
+  site_list_version_ = cluster.site_list_version;
   sorted_site_ids_.clear();
   for (const Site& site : cluster.sites) sorted_site_ids_.push_back(site.id);
   std::ranges::sort(sorted_site_ids_);

@@ -23,6 +23,7 @@ class PoolExchange {
   void send_message(TimePoint now, std::uint32_t site_id, const ControlMessage& message);
   // In increasing order. It lacks the own site once that has been removed.
   [[nodiscard]] const std::vector<std::uint32_t>& get_site_ids() const { return sorted_site_ids_; }
+  [[nodiscard]] std::uint32_t get_site_list_version() const { return site_list_version_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return poll_time_; }
 
  private:
@@ -32,6 +33,7 @@ class PoolExchange {
 
   std::uint32_t site_id_;
   std::vector<std::uint32_t> sorted_site_ids_;
+  std::uint32_t site_list_version_ = 0;
   std::map<std::uint32_t, std::size_t> peer_indices_;  // By site id.
   LenderDirectory& directory_;
   AccountQuotas& quotas_;

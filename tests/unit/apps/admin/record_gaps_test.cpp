@@ -44,6 +44,23 @@ TEST_F(RecordGapsTest, ALostDiskIsAGapAndANewSiteIsNone) {
   EXPECT_THAT(list_gaps(4000), IsEmpty());
 }
 
+TEST_F(RecordGapsTest, ALateFirstStartIsNoGapIfEveryOriginHasWitnessedIt) {
+  get_coverage(1) = {5000, 86'400};
+  const auto list_gaps_with = [&](const std::optional<EdgeStarts>& starts) {
+    replies.resize(2);
+    for (const std::uint32_t id : {0, 1}) {
+      ServerStatus status{.name = {Role::origin, id}};
+      status.edge_starts = id == 0 ? EdgeStarts{990, {{1, 5000}}} : starts;
+      replies.push_back({{status.name}, status});
+    }
+    return list_gaps(0);
+  };
+  EXPECT_THAT(list_gaps_with(EdgeStarts{990, {{1, 5000}}}), IsEmpty());
+  EXPECT_EQ(list_gaps_with(EdgeStarts{990, {{1, 1020}}}).size(), 1);   // An earlier disk.
+  EXPECT_EQ(list_gaps_with(EdgeStarts{4000, {{1, 5000}}}).size(), 1);  // A new origin.
+  EXPECT_EQ(list_gaps_with(std::nullopt).size(), 1);
+}
+
 TEST_F(RecordGapsTest, ASiteThatWasRemovedInThePeriodIsAGapUnlessItsEdgeIsAsked) {
   get_coverage(0).removed_site_times_s = {{1, 5000}, {7, 5000}};
   get_coverage(1).removed_site_times_s = {{7, 8000}};

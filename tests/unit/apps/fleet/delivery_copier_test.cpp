@@ -315,6 +315,23 @@ TEST_F(DeliveryCopierTest, FormerMachineOfASiteAddsNothing) {
   EXPECT_EQ(export_bytes(), 9);
 }
 
+TEST_F(DeliveryCopierTest, CopyOfAFormerNextSiteHidesNoLaterVersion) {
+  start_sites();
+  add_copied_credit(0, 7);
+  stop_site(1);
+  sites[0]->copier.set_neighbors(SiteNeighbors{2, 2, 1});
+  sites[2]->copier.set_neighbors(SiteNeighbors{0, 0, 1});
+  add_copied_credit(0, 2);
+  stop_site(0);
+  fs::remove_all(root / "0");
+  start_site(1);
+  for (const std::uint32_t id : {1, 2})
+    sites.at(id)->copier.set_neighbors(SiteNeighbors{id - 1, (id + 1) % site_count, 2});
+  start_site(0);
+  ASSERT_TRUE(wait_until([&] { return !list_day_files(root / "0").empty(); }));
+  EXPECT_EQ(export_bytes(), 9);
+}
+
 TEST_F(DeliveryCopierTest, ExportNamesAFileOfAFormerMachineThatWasNeverCopied) {
   start_site(0);
   add_credit(0, 2);
