@@ -7,6 +7,7 @@ Status: fixed. Area: Operation.
 **Cause.** The commands guessed the announced list from the oldest list of any running server, and compared only ids.
 
 **Fix.** An origin reports the announced list: the signed one, or else that of the first deployment. It has a digest of each site's addresses, which the commands compare with the site's own.
-The guess remains only for a cluster in which no origin has either list.
+A second tester found that a moved origin lacked the first list, so `deploy` now keeps it and installs it on later origins.
+The guess remains only if no origin has either list: 0.4.0 deployed the cluster first, `set-sites` has never run, and all origins have moved.
 
 **Test.** `KickoffTest.FailsWithASiteThatEveryServerButNoHomeKnows`. The tester's script passes.

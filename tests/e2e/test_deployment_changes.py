@@ -132,6 +132,13 @@ def test_only_the_first_deployment_records_its_site_list_version(deployment):
         deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-cluster.toml")
 
 
+def test_later_origin_gets_the_sites_of_the_first_deployment(deployment):
+    deployment.deploy_machines(site_ips=SITE_IPS[:1])
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
+    text = deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-sites.toml")
+    assert len(tomllib.loads(text)["sites"]) == 1
+
+
 def test_installed_files_are_readable_with_a_strict_umask(deployment):
     previous_umask = os.umask(0o077)
     try:

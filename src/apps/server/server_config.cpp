@@ -82,9 +82,11 @@ ServerHostOptions read_host_options(const config_file::ConfigTable& table,
       .start_marker_directory = table.get_directory() / "started"};
 }
 
-// The first `deploy` of a cluster leaves a copy of its cluster file on each origin.
+// The first `deploy` of a cluster leaves a copy of its cluster file on each origin. A later origin
+// gets it as first-sites.toml, beside the file `redeployed`.
 AnnouncedSites read_first_sites(const config_file::ConfigTable& table) {
-  const std::filesystem::path path = table.get_directory() / "first-cluster.toml";
+  std::filesystem::path path = table.get_directory() / "first-cluster.toml";
+  if (!std::filesystem::exists(path)) path.replace_filename("first-sites.toml");
   if (!std::filesystem::exists(path)) return {};
   return describe_announced_sites(
       config::read_fetched_cluster_info(config_file::ConfigTable::read_file(path)));
