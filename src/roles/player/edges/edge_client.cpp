@@ -591,6 +591,9 @@ void EdgeClient::cancel_idle_handshake(TimePoint now, EdgeConnection& edge) {
   };
   if (!is_working(edges_.get_current()) || !is_working(edges_[edges_.find_second_edge(now)]))
     return;
+  // The edge may have accepted the handshake, although its status is lost or still queued.
+  if (edge.data_time > now - renewal_interval) return;
+  edges_.retire_edge(now, edge);
   edge.close_channel();
   edge.forget_requests();
   edge.is_awaiting_status = false;
