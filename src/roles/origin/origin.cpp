@@ -126,8 +126,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   bool poll_final_write(TimePoint now) override {
     for (auto& [track_id, publisher] : publishers_) publisher.flush_late_input(now);
-    const bool is_durable = std::ranges::all_of(config_.tracks, [this](const TrackConfig& track) {
-      const TrackLog& log = log_.get_track(get_late_track_id(track.id));
+    const bool is_durable = std::ranges::all_of(log_.get_tracks(), [](const auto& track) {
+      const TrackLog& log = track.second;
       return std::ranges::all_of(log.get_chunks(),
                                  [&](const auto& entry) { return log.is_durable(entry.first); });
     });

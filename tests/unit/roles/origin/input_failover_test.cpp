@@ -138,6 +138,23 @@ INSTANTIATE_TEST_SUITE_P(Origins, ShutdownTest,
                          testing::Values(std::pair{1, 0}, std::pair{1, 4}, std::pair{1, 30},
                                          std::pair{3, 4}));
 
+// journal/bugs/shutdown-omits-sealed-chunk.md
+TEST(ManyTracksShutdownTest, StoresEverySealedChunkOnASlowDisk) {
+  for (Duration phase = 0ms; phase < 400ms; phase += 10ms) {
+    TestCluster cluster{{.edge_count = 0,
+                         .other_tracks = {{{1}, {Bitrate::from_mbps(3)}, "second"},
+                                          {{2}, {Bitrate::from_mbps(2)}, "third"}}}};
+    TestHost& host = cluster.get_host(0);
+    host.disk.set_sync_latency(60ms);
+    cluster.run_for(2s + phase);
+    TimePoint time = host.get_local_time();
+    host.origin->shut_down(time);
+    while (!host.origin->poll_final_write(time)) time += 1ms;
+    for (const auto& [track_id, track] : cluster.tracks)
+      ASSERT_TRUE(host.origin->find_stored_chunk(track_id, track.sealed_chunks.rbegin()->first));
+  }
+}
+
 TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChunks) {
   stall_input(3s);
   cluster.run_for(3s);
