@@ -1,16 +1,15 @@
 # A viewer with much jitter can skip in its first seconds
 
-**Open.** `test_scenario_meets_its_floors[lone-edge-jitter]` failed on seed 4, then passed without a fix, and now shows the bug on seed 1.
+Status: fixed. Area: Ingest and players.
 
-With 120 ms of jitter on a full edge, one viewer received few stripes in its first 2 s, and then skipped 36 chunks. The cause is not traced.
-We suspected the request budget, because seed 4 passes with `repair_interval_ms = 0`. But of the seeds 9 to 56, three break `timeliness` now, and two each with 0.3.0
-and before the budget. So the eight seeds of the test had passed by chance. Its floors are unchanged.
+**Found by** `test_scenario_meets_its_floors[lone-edge-jitter]`: with 120 ms of jitter, about one run of ten broke `timeliness`. Of the seeds 1 to 80,
+0.4.0 failed on 11, 16, 21, 39, 40, 47, 66 and 72.
 
-After 0.4.0, seed 1 began to break `window_p99_over_3_s`: three viewers skip 55 chunks. The seeds 1 to 80 show no regression:
+**Cause.** Jitter spreads the join's packet train to about 2 Mbps, and sometimes spaces it evenly by chance. The player then took its line for one
+below the only rendition, and requested nothing until a probe had passed. We had wrongly suspected the request budget.
 
-| Build | Seeds that break the rule | Mean carried | Mean on time |
-|---|---|---|---|
-| 0.4.0 | 11, 16, 21, 39, 40, 47, 66, 72 | 36.81 | 99.983% |
-| After 0.4.0 | 1, 21, 23, 47, 59, 72 | 36.80 | 99.983% |
+**Fix.** A measurement below the lowest rendition needs a second train. The verdict on a line that is truly too slow comes one train later.
 
-`open_bug_seeds` makes the violation a strict expected failure: seed 1 must break the rule, and the other seven must not. All floors still apply.
+**What failed.** Reordered stripes do not tell jitter from a queue. A little jitter before the queue reorders a burst just as much, and 52 chunks were skipped on narrow lines instead of none.
+
+**Test.** That test now has no expected failure. The seeds 1 to 8, 11, 16, 21 and 23 skip nothing.

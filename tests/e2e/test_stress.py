@@ -43,8 +43,6 @@ def test_scenario_meets_its_floors(tmp_path, name):
         assert report["valid"], f"seed {seed}"
         promises = {entry["rule"]: entry["promise"] for entry in report["violation_details"]}
         has_open_bug |= open_bug_rule in promises
-        if "open_bug_seeds" in floors:
-            assert (open_bug_rule in promises) == (seed in floors["open_bug_seeds"]), f"seed {seed}"
         broken_promises = {promise for rule, promise in promises.items() if rule != open_bug_rule}
         assert broken_promises <= set(floors.get("allowed_violations", [])), f"seed {seed}"
         assert report["players"]["carried"] >= floors.get("seed_carried", 0), f"seed {seed}"

@@ -237,16 +237,21 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
         max_burst_size));
   }
   const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
-  if (is_valid && trains_.is_spacing_regular() && peak_rate < ample_rate)
-    return record_congestion(now, peak_rate, peak_rate, false);
   // A queue of 100 ms on a line below 450 kbps drops all but two to four stripes of each train.
   // Without two of them, the gaps would be those between live stripes.
   const bool is_truncated =
       counts.received_count >= 2 && counts.received_count <= max_truncated_count;
-  if (is_truncated && now >= edge_delay_end_time_ && pair_rate && *pair_rate < ample_rate) {
-    return record_congestion(now, *pair_rate, *pair_rate, false);
+  std::optional<Bitrate> rate;
+  if (is_valid && trains_.is_spacing_regular() && peak_rate < ample_rate) {
+    rate = peak_rate;
+  } else if (is_truncated && now >= edge_delay_end_time_ && pair_rate && *pair_rate < ample_rate) {
+    rate = pair_rate;
   }
-  if (is_valid || failed_train_count_++ == max_measurement_count) {
+  // Jitter can space a train evenly by chance, so a rate that stops the video needs a second one.
+  if (rate &&
+      (failed_train_count_ > 1 || *rate >= get_wire_rate(input.renditions.back().mean_rate)))
+    return record_congestion(now, *rate, *rate, false);
+  if ((is_valid && !rate) || failed_train_count_++ == max_measurement_count) {
     failed_train_count_ = 0;
     return set_state(now, State::monitoring);
   }
