@@ -50,5 +50,11 @@ The faster verdict was our first guess. It comes 1.2 s after the join at best, a
 **Cost.** Such a viewer plays a lower rendition until its probes pass. On unshared lines with up to 10 ms of jitter, the mean rate fell from 577 to 568 kbps.
 A narrow line with over 20 ms of jitter can start a rendition or two too low.
 
+With 80 browsers on 150 to 350 kbps and 20 ms of jitter, skips fell from 946 to 693, but switches rose from 10 to 47, and four viewers broke `rendition_lowered`.
+A threshold of 35 ms did not remove those violations.
+
+Of 51 new mild schedules with a ladder and slow lines, 8 broke `timeliness` before and 6 after. Two of the six are new. The traced ones have a predecessor beside
+the lowest rendition, or TCP at 208 kbps, where the first train takes 1.1 s. Policed lines keep their earlier requests: with the changes, one of their tests skipped a chunk.
+
 **Not built.** A sender could stop at an ICMP port-unreachable error. That would remove the cause where hosts and NATs send one, but it needs
 `IP_RECVERR` on the edges' hot path, and a forged error would stop a live viewer's stream.

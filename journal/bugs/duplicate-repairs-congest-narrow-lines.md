@@ -21,4 +21,7 @@ also received repairs from two edges throughout, beside their fog stripes.
 Both are within the noise, and neither was kept. Asking only one edge breaks `no_second_edge_asked`. If the second edge sent
 parity stripes, no delivered byte would be wasted, but a repair request can name only data stripes.
 
+**Partial fix.** The second edge [now refuses](../narrow-line-joins.md#distant-lines) what the line cannot carry in time, which halves the skips of
+distant viewers. The saved schedule still fails, for a cause that is not traced.
+
 **Test.** `scenarios/known-bugs/random-narrow-line.toml` is expected to fail.
