@@ -31,3 +31,22 @@ The gains of 5 to 8 were not measured one by one.
 
 **Costs.** If over 25 Mbit/s of tracks have late input, it takes longer to store: a minute of it takes 44 s at 145 Mbit/s, where it was meant to take 8 s. With over 48 tracks,
 a lost announcement or a match control waits up to 350 ms for its track's poll. The search is exact only if the bytes are unique within 1 s of media time, and no longer in the whole history.
+
+## With a full index
+
+Three origins, one edge and four viewers ran on eight cores of a busy machine, with 160 tracks of over 1,000 spans and 145 Mbit/s. The state was on a tmpfs.
+
+| Measurement | Result |
+|---|---|
+| First chunk after a partition of 60 s | 1.0 and 1.2 s, with one election |
+| The same with half a core for each main thread | 1.6 s, and then [30 elections in two minutes](bugs/failed-terms-slow-the-next-term.md). Not repeated after that fix |
+| 20 minutes, after the restarts below | No skip and no election. From the first minute on, the origins stayed at 2.7, 2.8 and about 4 GB. The edge grew from 224 to 267 MB, 11 MB of that in the last 12 minutes |
+| An earlier such run | No skip for 15 minutes. Other tests then took its cores, which caused two elections and one skip for three viewers |
+| Restart of an origin with a log of 1.3 GB | It answers after 1.3 and 1.4 s, and is ready after 2.1 and 2.3 s |
+| Restart of the edge | It answers after 0.3 s, and nobody skips. It is ready after 4.3 s, of which 3 s are its warm-up |
+
+Recovery of that log took 4.2 s, much of it in page faults and reads of 4 KiB. Six threads now read and parse whole segments, and the role's thread only inserts the results.
+**Cost.** A restarted origin keeps about 1.1 GB more memory, probably in those threads' arenas. `malloc_trim` was not tried.
+
+The testers' four scripts for a full index no longer complete. Three rely on controls that 0.4.0 accepted with an incomplete operator file. The fourth timed out after 1,000 s of its 14,400
+match commands, each of which now waits for its commit. These runs filled the index with 1,060 such commands for one stream of 160 renditions.
