@@ -128,7 +128,8 @@ def test_playing_client_gets_no_ended_playlist_from_the_cdn(start_cluster, sourc
     wait_until(lambda: any(b"ENDLIST" in text for text in list(source.manifests)), "the end")
     cluster = start_cluster(*TS_CLUSTER, "--set", f"cdn_playlist_url={source.url}/live.m3u8")
     player = start_http_player(cluster)
-    with HTTP_OPENER.open(f"{player.url}stream.ts", timeout=30):
+    with HTTP_OPENER.open(f"{player.url}stream.ts", timeout=30) as response:
+        response.read(20_000)
         Operator(cluster).send_control("set-rollout", 0)
         wait_for_log(player.process, "the playlist has ended")
 

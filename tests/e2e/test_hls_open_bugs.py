@@ -4,7 +4,8 @@ import time
 
 import pytest
 from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
-from cmaf_sources import Source
+from cluster import wait_for_log
+from cmaf_sources import Gateway, Source
 from library_example import build_with_cmake, install_library
 from local_player import LocalPlayer, list_decoded_frames
 from media_streams import FFMPEG, start_http_player
@@ -52,3 +53,23 @@ def test_media_player_of_the_library_continues_from_the_cdn(start_cluster, pool,
         cdn.shutdown()
     if len(list_decoded_frames(decoder)) < frame_count + 200:
         raise OpenBugError("the media player gets no frames in the outage")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="suspended-player-misses-revocation.md")
+def test_suspended_player_learns_of_its_revocation(start_cluster, pool) -> None:
+    with Source(pool) as cdn:
+        cluster = start_cluster(*CLUSTER_OPTIONS, "--set", f"cdn_playlist_url={cdn.url}/live.m3u8")
+        operator = Operator(cluster)
+        operator.send_control("freeze-joins")
+        token = cluster.issue_token("viewer", "--subject", "unpaid")
+        gateway = Gateway(cluster, expects_chunks=False, token=token)
+        wait_until(lambda: fetch_url(f"{gateway.url}/stream.m3u8").status == 307, "the redirect")
+        operator.send_control("resume-joins")
+        wait_for_log(gateway.process, "does not carry it twice", timeout_s=60)
+        time.sleep(2)  # The player leaves its edges.
+        operator.send_control("revoke-accounts", "unpaid")
+        time.sleep(6)
+        cdn.shutdown()
+    if gateway.get_status()["interruption_cause"] != "denied":
+        raise OpenBugError("the player has no denial 6 s after the revocation")

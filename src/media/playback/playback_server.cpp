@@ -24,13 +24,13 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
       gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
       has_cdn_route_{!cdn.routes.empty()},
       has_cdn_playlist_{has_cdn_playlist},
-      cdn_feed_{[this](std::shared_ptr<const OwnedChunk> chunk) {
-        server_.post([this, chunk = std::move(chunk)] {
-          // After a played chunk, only a restart of the feed may follow.
-          if (!status_.overflow_urls.empty() && (is_fed_by_cdn_ || chunk->follows_skip()))
-            add_chunk(chunk, true);
-        });
-      }} {
+      cdn_feed_{cdn.ca_path, [this](std::shared_ptr<const OwnedChunk> chunk) {
+                  server_.post([this, chunk = std::move(chunk)] {
+                    // After a played chunk, only a restart of the feed may follow.
+                    if (!status_.overflow_urls.empty() && (is_fed_by_cdn_ || chunk->follows_skip()))
+                      add_chunk(chunk, true);
+                  });
+                }} {
   if (authorizer_) {
     server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_device_request, this));
   } else {
@@ -155,7 +155,12 @@ void PlaybackServer::update_cdn_feed() {
   for (const Bitrate rate : {rendition_rate_, status_.max_rate, status_.cdn_max_rate}) {
     if (rate != Bitrate{} && (max_rate == Bitrate{} || rate < max_rate)) max_rate = rate;
   }
-  cdn_feed_.set_sources(has_clients ? status_.overflow_urls : std::vector<std::string>{}, max_rate);
+  const containers::ProgramTracker& tracker = frame_source_.get_tracker();
+  if (!is_fed_by_cdn_ && !tracker.get_streams().empty())
+    program_tables_ = tracker.get_table_packets();
+  cdn_feed_.set_sources({.urls = has_clients ? status_.overflow_urls : std::vector<std::string>{},
+                         .max_rate = max_rate,
+                         .program_tables = program_tables_});
 }
 
 void PlaybackServer::set_rendition_rate(Bitrate rate) {

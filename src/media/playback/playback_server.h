@@ -95,6 +95,7 @@ class PlaybackServer {
   cmaf_gateway::SubscriptionPolicy subscription_policy_;
   std::optional<TrackFormat> format_;
   Bitrate rendition_rate_;
+  Bytes program_tables_;        // The latest PAT and PMT of the played chunks.
   bool is_fed_by_cdn_ = false;  // Concerns the latest chunk.
   bool has_cdn_route_;
   bool has_cdn_playlist_;

@@ -58,6 +58,7 @@ void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
 void ViewerMessages::handle_held_chunk(TimePoint now) { silence_deadline_ = now + silence_timeout; }
 
 void ViewerMessages::handle_suspension() {
+  if (interruptions_.contains(Cause::denied)) return;
   last_message_ =
       "Playing from the CDN. The stream is paused, so that the connection does not carry it twice.";
   interruptions_ = {{Cause::waiting, last_message_}};
@@ -108,6 +109,7 @@ void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::stri
     case PlayerNotice::access_denied:
       message.append(" ").append(denial_advice_);
       interruptions_[Cause::denied] = message;
+      playlist_time_ = infinite_future;
       is_denial_final_ = names_final_denial(detail);
       is_stopped_ = true;
       denial_deadline_ = std::min(denial_deadline_, now + denial_timeout);
@@ -161,7 +163,8 @@ void ViewerMessages::handle_timeout(TimePoint now) {
           ? are_servers_unreachable_
           : interruptions_.contains(Cause::silence) && now - chunk_time_ >= silence_timeout;
   playlist_time_ =
-      (needs_playlist || is_joining_) && !fallback_.playlist_urls.empty()
+      (needs_playlist || is_joining_) && !fallback_.playlist_urls.empty() &&
+              !interruptions_.contains(Cause::denied)
           ? std::min(playlist_time_, now + (is_joining_ ? join_timeout : fallback_.delay))
           : infinite_future;
   if (now < silence_deadline_) {

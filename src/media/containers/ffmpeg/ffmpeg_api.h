@@ -28,6 +28,7 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_audio_fifo_write);
   FOGRELAY_IMPORT(av_channel_layout_default);
   FOGRELAY_IMPORT(av_channel_layout_from_mask);
+  FOGRELAY_IMPORT(av_dict_copy);
   FOGRELAY_IMPORT(av_dict_free);
   FOGRELAY_IMPORT(av_dict_get);
   FOGRELAY_IMPORT(av_dict_set);
@@ -77,7 +78,9 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(avio_context_free);
   FOGRELAY_IMPORT(avio_flush);
   FOGRELAY_IMPORT(avio_open2);
+  FOGRELAY_IMPORT(avio_r8);
   FOGRELAY_IMPORT(avio_read_partial);
+  FOGRELAY_IMPORT(avio_seek);
   FOGRELAY_IMPORT(avsubtitle_free);
   FOGRELAY_IMPORT(swr_alloc);
   FOGRELAY_IMPORT(swr_convert_frame);

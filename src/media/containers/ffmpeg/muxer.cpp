@@ -25,7 +25,8 @@ void Muxer::ContextDeleter::operator()(AVFormatContext* context) const {
 }
 
 Muxer::Muxer(const char* format_name, const std::vector<const AVCodecParameters*>& streams,
-             FfmpegOptions options, int first_stream_id) {
+             FfmpegOptions options, int first_stream_id,
+             std::span<const ElementaryStream> entries) {
   const FfmpegApi& ffmpeg = get_ffmpeg();
   AVFormatContext* context = nullptr;
   check_ffmpeg_result(
@@ -38,6 +39,13 @@ Muxer::Muxer(const char* format_name, const std::vector<const AVCodecParameters*
   for (const AVCodecParameters* parameters : streams) {
     AVStream* stream = ffmpeg.avformat_new_stream(context, nullptr);
     stream->id = first_stream_id + stream->index;
+    if (!entries.empty()) {
+      const ElementaryStream& entry = entries[stream->index];
+      stream->id = entry.pid;
+      if (!entry.language.empty())
+        ffmpeg.av_dict_set(&stream->metadata, "language", entry.language.c_str(), 0);
+      if (entry.is_description) stream->disposition = AV_DISPOSITION_VISUAL_IMPAIRED;
+    }
     stream->time_base = {1, ticks_per_second};
     check_ffmpeg_result(ffmpeg.avcodec_parameters_copy(stream->codecpar, parameters),
                         "copying codec parameters");
@@ -61,7 +69,8 @@ Bytes Muxer::take_output() {
 }
 
 std::unique_ptr<Muxer> create_ts_muxer(const std::vector<const AVCodecParameters*>& streams,
-                                       int table_version) {
+                                       int table_version, PatEntry program,
+                                       std::span<const ElementaryStream> entries) {
   return std::make_unique<Muxer>(
       "mpegts", streams,
       FfmpegOptions::List{{"pes_payload_size", "0"},
@@ -69,8 +78,10 @@ std::unique_ptr<Muxer> create_ts_muxer(const std::vector<const AVCodecParameters
                           {"omit_video_pes_length", "0"},
                           // A PCR in each frame, so that all origins divide it into equal packets.
                           {"pcr_period", "1"},
+                          {"mpegts_service_id", std::to_string(program.program_number)},
+                          {"mpegts_pmt_start_pid", std::to_string(program.pmt_pid)},
                           {"tables_version", std::to_string(table_version % 32)}},
-      video_pid + (streams.front()->codec_type == AVMEDIA_TYPE_VIDEO ? 0 : 1));
+      video_pid + (streams.front()->codec_type == AVMEDIA_TYPE_VIDEO ? 0 : 1), entries);
 }
 
 }  // namespace fogrelay::containers

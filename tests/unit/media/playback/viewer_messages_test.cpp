@@ -139,6 +139,15 @@ TEST_F(CdnOfferTest, OutageOfTheOriginsOffersThePublicUrlsUntilAChunkPlays) {
   EXPECT_EQ(messages.get_overflow_url(TimePoint{10s}), std::nullopt);
 }
 
+TEST_F(CdnOfferTest, DenialDuringASilenceWithdrawsThePublicUrls) {
+  ASSERT_EQ(list_later_urls(TimePoint{0s}), public_urls);
+  messages.handle_notice(TimePoint{10s}, PlayerNotice::access_denied, "");
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{10s}), std::nullopt);
+  EXPECT_THAT(list_later_urls(TimePoint{10s}), testing::IsEmpty());
+  messages.handle_suspension();
+  EXPECT_EQ(messages.get_interruption_cause(), "denied");
+}
+
 TEST_F(CdnOfferTest, BreakOffersThePublicUrlsOnlyWhileNoEdgeAnswers) {
   messages.handle_notice(TimePoint{1s}, PlayerNotice::ended, "");
   EXPECT_THAT(list_later_urls(TimePoint{1s}), testing::IsEmpty());
