@@ -552,8 +552,9 @@ void LinkEstimator::limit_requests(TimePoint now, const LinkInput& input, Bitrat
   window_size_ = std::max(
       min_window_size, static_cast<std::uint32_t>(spare_rate * to_seconds(min_rtt_) + queue_size));
   // An edge answers at its own line rate, so the window of a long path would overflow the queue.
-  request_bucket_.set_limits(now, 1 / to_seconds(stripe_duration_ + 1us),
-                             std::max<double>(min_window_size, queue_size));
+  request_bucket_.set_limits(
+      now, 1 / to_seconds(stripe_duration_ + 1us),
+      is_policed_ ? *window_size_ : std::max<double>(min_window_size, queue_size));
   // Sources that the player has just left have filled the queue.
   if (input.supplied_count == 0 &&
       now + repair_queue_duration < supply_time_ + get_queue_delay(now))
