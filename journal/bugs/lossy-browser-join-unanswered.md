@@ -14,4 +14,4 @@ answer. It returns to WebRTC once its probes pass. On ten failing schedules with
 against 45 in 13. **Still open:** at an RTT of 400 to 500 ms and 30% loss, a WebSocket's five round trips can also take over 5 s. **Cost:**
 one TLS handshake for each waiting browser and silent edge.
 
-**Test.** `random-9601637` and `random-15005557`.
+**Test.** `random-15005557` passes. `random-9700537` is expected to fail.

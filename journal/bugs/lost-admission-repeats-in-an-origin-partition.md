@@ -3,7 +3,7 @@
 Status: open. Area: Delivery.
 
 A random schedule with `ladder,browsers` found it while we tested [the admission of a kickoff's last joins](../kickoff-admission.md). That change exposed it: the schedule passes with the earlier rule, which
-stopped joins sooner. `random-8810017` in `scenarios/known-bugs` shows it.
+stopped joins sooner. `random-8810017` showed it, and now passes without a fix.
 
 ## Cause
 

@@ -12,4 +12,4 @@ the simulator was too harsh: a real host resets the connection of a killed proce
 of the line. A line that cannot carry the lowest rendition beside the predecessor's still skips. The promises forbid a server to stop sending within 5 s of a player's silence, and the successor asks
 other servers than its predecessor did.
 
-**Test.** `scenarios/known-bugs/random-101401296.toml` is expected to fail.
+**Test.** `scenarios/random/random-101401296.toml` passes. No saved schedule shows the remaining cases.

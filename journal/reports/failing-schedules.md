@@ -1,5 +1,17 @@
 # Failing random schedules
 
+## After 0.4.0
+
+Each row is a batch of unused seeds on the build of that moment, which also had other developers' changes. No batch ran on the final build.
+[The journal](../schedule-failures-after-0.4.0.md) has the causes.
+
+| Build | Mild | Transient | Severe | At a match boundary |
+|---|---|---|---|---|
+| Before the fixes | 1 of 73 | 1 of 70 | 34 of 220 | 21 of 207 |
+| Without the spinning player | 0 of 126 | 0 of 124 | 18 of 379 | 4 of 268 |
+| A later build | 1 of 193 | 2 of 189 | 20 of 575 | 6 of 503 |
+| The last four builds, from the rounds of denied players on | 2 of 194 | 0 of 184 | 11 of 576 | 5 of 323 |
+
 ## At 70b4fb0
 
 244 of the 10,000 seeds from 15,000,000 fail. An earlier run from seed 14,000,000, at `2e0776c`, was stopped after about 3,500
