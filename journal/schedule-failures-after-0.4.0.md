@@ -69,3 +69,6 @@ worked on, so the others' rows stay among the known issues. 9601637 breaks `dire
 
 Six schedules that passed now fail, and moved to `known-bugs/`. [810133](bugs/tcp-backlog-delays-the-skip-log.md) is traced. The others are not, and may be regressions:
 10087-seed-10 and 15003853-seed-2 (`no_second_edge_asked`), 100125897 (`join_unanswered`), and the seeds 1 and 11 of `transient-fog-cpu-limit` (`window_p99_over_3_s`).
+
+That was at efe7b2cf. After the later changes for narrow lines, only a part of the schedules was run again. 810133, 9601637, 10087-seed-10, 100110147 and 100125897
+pass there without a fix, and are in `random/`. 15005837 also breaks `no_edge_asked`.

@@ -9,4 +9,4 @@ of the chunk, and no status says that it has expired. The run ends 3.1 s after t
 
 **Fix.** None.
 
-**Test.** `random-810133` is expected to fail.
+**Test.** None. `random-810133` shows it at efe7b2cf, and passes since then without a fix.
