@@ -24,6 +24,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [protocol-version-3](protocol-version-3.md): Refusing nodes of version 2 with a cause that both sides report.
 - [rolling-upgrade](rolling-upgrade.md): Recorded messages and a rehearsal that keep released nodes compatible.
 - [no-code-for-earlier-servers](no-code-for-earlier-servers.md): Deleting the code for mixed releases and rollbacks, and what it did to a current cluster.
+- [message-limits](message-limits.md): How every message stays within a datagram.
+- [dash-periods](dash-periods.md): DASH periods that are announced early, late or with a sliding start.
 
 ## Admission and capacity
 
@@ -45,6 +47,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [other-audiences](other-audiences.md): Admission on 13 supplies and audiences that differ from the final.
 - [real-final-losses](real-final-losses.md): Where the realistic final loses 8% of its physical bound.
 - [planner](planner.md): How `fogrelay plan` predicts a scenario's audience.
+- [limits-of-a-full-system](limits-of-a-full-system.md): Four listed bugs that are limits of a full system.
 
 ## Repair and recovery
 
@@ -61,6 +64,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [failover-and-outages](failover-and-outages.md): The failover bugs that the first random fault schedules found.
 - [rare-failures](rare-failures.md): The causes of the last percent of failed random schedules.
 - [states-without-an-exit](states-without-an-exit.md): A search for states that no message could end.
+- [regional-cut](regional-cut.md): A power cut that takes whole sites, and why large clusters hold keyframes for longer.
+- [stalls-of-a-second](stalls-of-a-second.md): A stall of one second at all edges or all fog nodes.
 
 ## Renditions
 
@@ -81,6 +86,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [downlink-adaptation](downlink-adaptation.md): The five earlier detectors of a slow downlink. *Replaced in part* by [link-estimator](link-estimator.md).
 - [fog-renditions](fog-renditions.md): How one fog node serves several renditions.
 - [rendition-splicing](rendition-splicing.md): One continuous transport stream across a switch.
+- [narrow-line-joins](narrow-line-joins.md): Joins on narrow lines that are distant or shared.
 
 ## Fog nodes and schedulers
 
@@ -125,6 +131,9 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [home-gateway](home-gateway.md): How a box checks the tokens of screens that can only open a URL.
 - [portable-library](portable-library.md): A loopback URL, and a library for other systems.
 - [media-libraries](media-libraries.md): Loading FFmpeg and libsrt at run time.
+- [election-without-etcd](election-without-etcd.md): Elections by votes while etcd is down.
+- [origin-segment-series](origin-segment-series.md): Separate log segments for late input and stopped tracks.
+- [polls-with-many-tracks](polls-with-many-tracks.md): An edge's polls of the origins with many tracks.
 
 ## Playback and the CDN
 
@@ -141,6 +150,10 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [cdn-packager](cdn-packager.md): A separate packager, and overflow to a CDN. *Replaced in part* by [shared-timeline](shared-timeline.md).
 - [shared-timeline](shared-timeline.md): Segment numbers and timestamps on which all packagers agree.
 - [signed-overflow-urls](signed-overflow-urls.md): Signed CDN URLs for waiting viewers.
+- [cdn-fallback-table](cdn-fallback-table.md): Each client that is not a browser, against the CDN alone.
+- [cdn-fallback-in-browsers](cdn-fallback-in-browsers.md): The pages and the loaders against the CDN alone.
+- [cdn-feed](cdn-feed.md): The CDN's video in the outputs of an MPEG-TS stream.
+- [one-stream-per-line](one-stream-per-line.md): Leaving the stream while CDN downloads need a narrow line.
 
 ## The browser player
 
@@ -256,6 +269,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [remaining-unlogged-skips](remaining-unlogged-skips.md): The causes of the unlogged and false skips in schedules with controls, and which remain.
 - [avoidable-skips](avoidable-skips.md): Why players skipped delivered chunks or asked too late: three errors of the checker, seven of the product, and what remains.
 - [skips-across-sessions](skips-across-sessions.md): Unlogged skips at changes of account, long pauses and restarted edges, and when a gap is the true record.
+- [schedule-failures-after-0.4.0](schedule-failures-after-0.4.0.md): The causes of failing random schedules after 0.4.0.
 
 ## Bugs
 
@@ -290,13 +304,13 @@ model testers and a code review made at that commit.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
-- [late-input-fills-the-disk](bugs/late-input-fills-the-disk.md): On a disk of 75 s, late input stops the stream a second time. *Open.*
+- [late-input-fills-the-disk](bugs/late-input-fills-the-disk.md): On a disk of 75 s, late input stopped the stream a second time.
 - [late-input-unstored-if-input-ends](bugs/late-input-unstored-if-input-ends.md): The input of a failover was never stored if the encoder stopped before the next term.
 - [late-rendition-loses-skew-at-failover](bugs/late-rendition-loses-skew-at-failover.md): A failover loses input of a rendition that reached the leader over 1 s later than another.
 - [late-standby-repeats-input](bugs/late-standby-repeats-input.md): A new leader repeated video if it received the input over 2 s after its predecessor.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
-- [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
+- [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left.
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock.
 - [lone-origin-without-witness-repeats-numbers](bugs/lone-origin-without-witness-repeats-numbers.md): A lone origin that has lost its disk, and that no edge reaches, can repeat sequence numbers or a key. *Open.*
 - [machine-failure-loses-frames](bugs/machine-failure-loses-frames.md): The failure of the first origin's machine cost viewers up to 28 frames.
@@ -310,7 +324,7 @@ model testers and a code review made at that commit.
 - [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
 - [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
-- [restarted-origin-wins-late-election](bugs/restarted-origin-wins-late-election.md): If the active origin restarts during an outage of etcd and wins the next election, `fetch` lacks input that both standbys have. *Open.*
+- [restarted-origin-wins-late-election](bugs/restarted-origin-wins-late-election.md): If the active origin restarts during an outage of etcd and wins the next election, `fetch` lacks input that both standbys have.
 - [resumed-rendition-cancels-delay](bugs/resumed-rendition-cancels-delay.md): A rendition that resumed just before a failover made the other renditions lose their input's skew.
 - [rollback-wins-reserved-epoch](bugs/rollback-wins-reserved-epoch.md): After a rollback within 7 s of an election, two leaders could use one epoch.
 - [rtmp-failover-omits-stored-frame](bugs/rtmp-failover-omits-stored-frame.md): With RTMP, a failover could truncate or omit a frame in `fetch --output`.
@@ -321,6 +335,13 @@ model testers and a code review made at that commit.
 - [unpublished-chunks-expire-published-ones](bugs/unpublished-chunks-expire-published-ones.md): Chunks that were never published expired the published minute.
 - [unreadable-segment-prevents-start](bugs/unreadable-segment-prevents-start.md): One unreadable log segment prevented every start of the origin.
 - [upgrade-splits-the-election](bugs/upgrade-splits-the-election.md): A rolling upgrade after a key rotation could give two active origins.
+- [ended-stream-fills-the-disk](bugs/ended-stream-fills-the-disk.md): A stream that had ended kept the other streams' chunks on the disk, and then lost its own.
+- [failed-terms-slow-the-next-term](bugs/failed-terms-slow-the-next-term.md): Each failed term made the start of the next one slower.
+- [shutdown-loses-late-input](bugs/shutdown-loses-late-input.md): A clean shutdown lost input that the origin had received.
+- [shutdown-omits-sealed-chunk](bugs/shutdown-omits-sealed-chunk.md): On a slow disk, a lone origin's clean shutdown can lose its last sealed chunks.
+- [stalled-standby-repeats-video](bugs/stalled-standby-repeats-video.md): A standby whose input had stalled repeated it after a takeover.
+- [stalling-origins-never-campaign](bugs/stalling-origins-never-campaign.md): Origins that stall twice a second never replace a failed leader
+- [state-files-sync-on-role-thread](bugs/state-files-sync-on-role-thread.md): An origin synced two files for each track on the thread that publishes.
 
 ### Delivery
 
@@ -407,7 +428,7 @@ model testers and a code review made at that commit.
 - [one-slow-search-revokes-raises](bugs/one-slow-search-revokes-raises.md): One slow search for fog nodes made a whole NAT class expensive, and revoked raises.
 - [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skipped up to 0.4 s early if an origin failed over while an edge's outgoing packets were delayed by 0.8 s.
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
-- [paused-browser-skips-decodable-chunks](bugs/paused-browser-skips-decodable-chunks.md): After a long pause across a restart of all origins, a browser skips chunks that it could decode. *Open.*
+- [paused-browser-skips-decodable-chunks](bugs/paused-browser-skips-decodable-chunks.md): After a pause, a browser skips chunks that it could decode
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [peak-supply-starts-at-cluster-total](bugs/peak-supply-starts-at-cluster-total.md): With many sites, cheap raises and restorations were off for the first 13 to 23 minutes.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
@@ -477,6 +498,29 @@ model testers and a code review made at that commit.
 - [viewers-without-fog-nodes-wait](bugs/viewers-without-fog-nodes-wait.md): On a full cluster with a queue, later viewers overtake those without fog nodes indefinitely.
 - [waiting-device-ends-admitted-session](bugs/waiting-device-ends-admitted-session.md): An account's waiting device took the bandwidth of its admitted one in a short outage.
 - [waiting-viewer-blocks-all-joins](bugs/waiting-viewer-blocks-all-joins.md): One waiting viewer of a stream without input blocked the viewers behind it.
+- [address-pool-defeats-nat-detection](bugs/address-pool-defeats-nat-detection.md): A NAT with a pool of addresses did not count as symmetric.
+- [admission-before-a-partition-logs-the-break](bugs/admission-before-a-partition-logs-the-break.md): A player that is admitted just before a break logs chunks of that break as skips
+- [admission-exceeds-datagram](bugs/admission-exceeds-datagram.md): An admission exceeded a datagram, and nobody could join.
+- [bitrate-ceiling-freezes-admission](bugs/bitrate-ceiling-freezes-admission.md): Viewers with a bitrate ceiling or a slow line freeze the admission limit for 60 s.
+- [cancelled-handshake-discards-stripes](bugs/cancelled-handshake-discards-stripes.md): A player that cancelled an idle handshake discarded stripes that had arrived
+- [delayed-cutoff-query-logs-cdn-time](bugs/delayed-cutoff-query-logs-cdn-time.md): A player logs skips for its time on the CDN, or after a denial
+- [edge-without-chunks-searches-whole-index](bugs/edge-without-chunks-searches-whole-index.md): An edge without chunks spent all its CPU time on searches of the index.
+- [fog-node-with-many-tracks-refuses-players](bugs/fog-node-with-many-tracks-refuses-players.md): A fog node with over 25 fed tracks refused players, and above 40 requested no repair.
+- [frozen-node-discards-its-backlog](bugs/frozen-node-discards-its-backlog.md): If all fog nodes stalled for 1 s, nearly all viewers skipped that second.
+- [held-stripes-expire-in-a-backlog](bugs/held-stripes-expire-in-a-backlog.md): An overloaded edge stopped granted stripes of a low rendition.
+- [misaligned-lowest-rendition-blocks-step-down](bugs/misaligned-lowest-rendition-blocks-step-down.md): If the lowest rendition is misaligned, a starved player gets no lower rendition at all.
+- [misaligned-rendition-stops-joins](bugs/misaligned-rendition-stops-joins.md): After the highest rendition returns with other keyframes, no new viewer is admitted.
+- [neighbor-queue-lowers-healthy-edge](bugs/neighbor-queue-lowers-healthy-edge.md): An edge without fog feeds lowered its capacity for its neighbor's queue.
+- [new-viewers-overtake-the-queue](bugs/new-viewers-overtake-the-queue.md): New viewers pass waiting ones with the same network
+- [one-retransmission-fails-the-tcp-probe](bugs/one-retransmission-fails-the-tcp-probe.md): One retransmission keeps a viewer on throttled UDP for 15 s
+- [overloaded-edge-drops-every-handshake](bugs/overloaded-edge-drops-every-handshake.md): An overloaded edge answered no join, and handshakes kept it overloaded for 20 s.
+- [pause-collapses-capacity-under-a-quota](bugs/pause-collapses-capacity-under-a-quota.md): After a pause, an edge with a CPU quota withdraws stripes that it could carry
+- [paused-viewer-excludes-healthy-node](bugs/paused-viewer-excludes-healthy-node.md): After a pause of 5 s, a raised viewer excludes a healthy fog node
+- [repairs-slow-the-end-of-a-backlog](bugs/repairs-slow-the-end-of-a-backlog.md): After a pause of all edges, repairs hold their backlog near 0.5 s for several seconds. *Open.*
+- [retransmitted-announcement-misplaces-the-start](bugs/retransmitted-announcement-misplaces-the-start.md): A retransmitted announcement made a browser misjudge the live edge
+- [skip-of-an-ended-session-names-another-track](bugs/skip-of-an-ended-session-names-another-track.md): A skip of an ended session was reported in the next session
+- [tcp-backlog-delays-the-skip-log](bugs/tcp-backlog-delays-the-skip-log.md): A player behind a long TCP queue logs a skip over 3 s late *Open.*
+- [udp-blocked-in-handshake-delays-join](bugs/udp-blocked-in-handshake-delays-join.md): If UDP is blocked after a player's first datagrams, its join takes 6.5 s.
 
 ### Access
 
@@ -498,7 +542,7 @@ model testers and a code review made at that commit.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [firewall-evades-stream-limit](bugs/firewall-evades-stream-limit.md): With a firewall, 24 unmodified players shared a limit of 4 streams.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
-- [gateway-denies-restored-account](bugs/gateway-denies-restored-account.md): A home gateway refuses a restored account once. *Open.*
+- [gateway-denies-restored-account](bugs/gateway-denies-restored-account.md): A home gateway refuses a restored account once.
 - [gateway-keeps-outdated-scheduler](bugs/gateway-keeps-outdated-scheduler.md): A home gateway never left a scheduler that could not judge a revocation.
 - [hs256-by-default](bugs/hs256-by-default.md): By default, every site held a key that issues viewer tokens.
 - [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
@@ -555,6 +599,10 @@ model testers and a code review made at that commit.
 - [valid-account-stopped-as-revoked](bugs/valid-account-stopped-as-revoked.md): A valid account was stopped as revoked.
 - [wait-without-catalog-outlasts-token](bugs/wait-without-catalog-outlasts-token.md): A viewer who waits while no edge has a catalog is denied once its token expires. *A stated limit.*
 - [waiting-page-stays-denied](bugs/waiting-page-stays-denied.md): A waiting page stayed denied after its new token was accepted.
+- [denied-player-leaves-requests-unanswered](bugs/denied-player-leaves-requests-unanswered.md): The requests of a denied player stay unanswered for over 5 s
+- [home-gateway-ignores-shorter-renewal](bugs/home-gateway-ignores-shorter-renewal.md): A home gateway confirmed a renewal that expires sooner than the first token, but ignored it.
+- [revoked-player-stays-on-cdn](bugs/revoked-player-stays-on-cdn.md): A player that is revoked while its stream has no chunks keeps playing from the CDN.
+- [suspended-player-misses-revocation](bugs/suspended-player-misses-revocation.md): A player that has left the stream serves a revoked account until its return. *Open.*
 
 ### Operation
 
@@ -591,9 +639,9 @@ model testers and a code review made at that commit.
 - [incidents-merged](bugs/incidents-merged.md): The history merges an outage into a harmless incident, and lacks its viewers.
 - [large-controls-file-blocks-rollback](bugs/large-controls-file-blocks-rollback.md): A large `controls.json` of 0.2.0 blocked a later rollback to bb1ba53.
 - [last-update-counts-in-doubt](bugs/last-update-counts-in-doubt.md): A viewer's last update before a fault can count twice, or not at all. *Open.*
-- [late-first-start-reported-as-lost](bugs/late-first-start-reported-as-lost.md): An edge of a new cluster that first starts over 60 s after another is reported to lack records. *Open.*
+- [late-first-start-reported-as-lost](bugs/late-first-start-reported-as-lost.md): An edge of a new cluster that first started over 60 s after another was reported to lack records.
 - [limit-of-accounts-cannot-be-revoked](bugs/limit-of-accounts-cannot-be-revoked.md): `revoke-accounts` refused the documented 10,000 accounts if they were UUIDs.
-- [loader-joins-another-stream](bugs/loader-joins-another-stream.md): A loader for the second match joins the first stream. *Open.*
+- [loader-joins-another-stream](bugs/loader-joins-another-stream.md): A loader for the second match joined the first stream, and reported `delivering`.
 - [manifest-downgrades-firmware](bugs/manifest-downgrades-firmware.md): A finished update downgraded newer firmware.
 - [moved-origin-changes-track-ids](bugs/moved-origin-changes-track-ids.md): Moving or rolling back a lone origin gave a control to another track.
 - [new-admin-ip-stops-services](bugs/new-admin-ip-stops-services.md): `deploy` stopped all services of a machine whose `admin_ip` had changed.
@@ -660,6 +708,15 @@ model testers and a code review made at that commit.
 - [unattended-update-stops-at-prompt](bugs/unattended-update-stops-at-prompt.md): The manual's update script stopped at dpkg's question about a changed configuration file.
 - [unknown-operator-revoked](bugs/unknown-operator-revoked.md): `revoke-operator` confirmed a name that no operator has.
 - [up-prints-invalid-play-command](bugs/up-prints-invalid-play-command.md): For a CMAF input, `up` printed a `play` command that fails.
+- [account-left-in-partition-loses-counts](bugs/account-left-in-partition-loses-counts.md): `sessions` lacked the last counts of an account that a player had left during a partition.
+- [edge-crash-doubles-starts](bugs/edge-crash-doubles-starts.md): `report` counted 17 starts for 10 players, if their edge died within 4 s of the join.
+- [restore-destroys-signing-seed](bugs/restore-destroys-signing-seed.md): After a restore, `deploy` overwrote the only current signing seed, and exited with 0.
+- [set-sites-refused-without-controls](bugs/set-sites-refused-without-controls.md): After the loss of a site and of a lone origin's disk, nobody was admitted, and `set-sites` refused to remove that site.
+- [site-list-too-small-for-host-names](bugs/site-list-too-small-for-host-names.md): `set-sites` refused 1,400 sites with host names.
+- [switch-encoder-succeeds-without-switch](bugs/switch-encoder-succeeds-without-switch.md): `switch-encoder` exited with 0 although the old encoder stayed the primary.
+- [tcp-viewers-exhaust-descriptors](bugs/tcp-viewers-exhaust-descriptors.md): TCP viewers took all descriptors of an edge.
+- [unannounced-site-passes-preflight](bugs/unannounced-site-passes-preflight.md): `preflight` passes with a site that homes do not know, and `drain` then closes the only edge that they know.
+- [unresolved-origin-stops-servers](bugs/unresolved-origin-stops-servers.md): No server started while the name of one of three origins had no address.
 
 ### Accounting
 
@@ -714,10 +771,14 @@ model testers and a code review made at that commit.
 - [stripe-in-transit-earns-nothing](bugs/stripe-in-transit-earns-nothing.md): A handover can leave one stripe without credit. *Open.*
 - [uncredited-bytes-lost-at-match-end](bugs/uncredited-bytes-lost-at-match-end.md): Bytes that were still uncredited at the end of a match were lost.
 - [uncredited-bytes-lost-at-session-end](bugs/uncredited-bytes-lost-at-session-end.md): Bytes that are still uncredited when a player exits are lost.
+- [dead-edge-hides-viewers](bugs/dead-edge-hides-viewers.md): With one silent edge, an outage of the origin or a drain removes admitted viewers from `status` and `report`.
+- [outdated-copy-hides-credit](bugs/outdated-copy-hides-credit.md): A site that returned with an empty disk restored an outdated copy, which hid its later credit from the export.
+- [restore-credits-unknown-match](bugs/restore-credits-unknown-match.md): After a restore of the servers, running players signed their receipts for a match that no scheduler knew.
+- [reused-site-id-doubles-credit](bugs/reused-site-id-doubles-credit.md): Credit counts twice when a removed site's id returns with an empty disk.
 
 ### Ingest and players
 
-- [announced-period-displaces-live-segments](bugs/announced-period-displaces-live-segments.md): A period that an MPD announces early displaces live segments. *Open.*
+- [announced-period-displaces-live-segments](bugs/announced-period-displaces-live-segments.md): A period that an MPD announces early displaces live segments.
 - [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input became the backup.
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
 - [audio-frame-that-spans-pes-packets-is-cut](bugs/audio-frame-that-spans-pes-packets-is-cut.md): An AAC frame that spanned PES packets was cut at a rendition switch or a skip.
@@ -729,9 +790,9 @@ model testers and a code review made at that commit.
 - [cached-timestamp-restarts-source](bugs/cached-timestamp-restarts-source.md): Each new creation time in a cached initialization segment restarted the source.
 - [cdn-continuation-truncates-segment](bugs/cdn-continuation-truncates-segment.md): A segment that continued from the CDN was truncated, and ended as a complete response.
 - [changed-playlist-query-is-ignored](bugs/changed-playlist-query-is-ignored.md): If a multivariant playlist changes only its playlists' query, the stream can stay stopped.
-- [clock-step-restarts-source](bugs/clock-step-restarts-source.md): A backward step of the packager's clock restarts the source. *Open.*
+- [clock-step-restarts-source](bugs/clock-step-restarts-source.md): A backward step of the packager's clock restarts the source.
 - [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
-- [closed-requests-lock-out-device](bugs/closed-requests-lock-out-device.md): A home gateway counts a device's closed requests toward its limit of 12 responses. *Open.*
+- [closed-requests-lock-out-device](bugs/closed-requests-lock-out-device.md): A home gateway counts a device's closed requests toward its limit of 12 responses.
 - [cut-within-the-reserve-lowers-viewers](bugs/cut-within-the-reserve-lowers-viewers.md): A power cut of 5% lowered up to 86% of the viewers, although the edges could carry them.
 - [damaged-header-file-is-published](bugs/damaged-header-file-is-published.md): A damaged `.header` file was signed and served.
 - [dead-standby-edges](bugs/dead-standby-edges.md): A player whose standby edges were dead skipped chunks without having asked a second live edge.
@@ -745,7 +806,7 @@ model testers and a code review made at that commit.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [empty-origin-selects-other-channel](bugs/empty-origin-selects-other-channel.md): A lone origin that started with an empty disk while its program was out relayed another channel. *Open.*
 - [ended-period-is-reported](bugs/ended-period-is-reported.md): A period whose media ended early was reported as stalled, and its last segment requested, for as long as the MPD listed it.
-- [failed-settings-request-stops-cmaf-page](bugs/failed-settings-request-stops-cmaf-page.md): One failed request for `cmaf.json` stops the CMAF page until a reload. *Open.*
+- [failed-settings-request-stops-cmaf-page](bugs/failed-settings-request-stops-cmaf-page.md): One failed request for `cmaf.json` stopped the CMAF page until a reload.
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
 - [failover-pause-logs-false-gap](bugs/failover-pause-logs-false-gap.md): After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing.
 - [failover-replays-previous-run](bugs/failover-replays-previous-run.md): A failover 5 s after a packager's restart stored the previous run again, and `fetch` joined bytes of both runs.
@@ -757,7 +818,7 @@ model testers and a code review made at that commit.
 - [header-retry-is-not-written](bugs/header-retry-is-not-written.md): The retry of an initialization segment got status 200, but was never written.
 - [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.
 - [hls-language-changes-at-takeover](bugs/hls-language-changes-at-takeover.md): After a takeover, the HLS playlist of one language had another language.
-- [home-gateway-breaks-cdn-redirect](bugs/home-gateway-breaks-cdn-redirect.md): A home gateway forwards a CDN's root-relative redirect without the device's prefix. *Open.*
+- [home-gateway-breaks-cdn-redirect](bugs/home-gateway-breaks-cdn-redirect.md): A home gateway forwards a CDN's root-relative redirect without the device's prefix.
 - [http-client-fails-with-ordinary-servers](bugs/http-client-fails-with-ordinary-servers.md): Sources with cookies or gzip failed, and a dead HTTP/2 connection or a silent name server blocked requests.
 - [independent-sequence-numbers-prevent-switch](bugs/independent-sequence-numbers-prevent-switch.md): Viewers could not switch between HLS variants with different media sequence numbers.
 - [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *A limit.*
@@ -770,7 +831,7 @@ model testers and a code review made at that commit.
 - [late-player-declines-restoration](bugs/late-player-declines-restoration.md): A player that was over 1.7 s late never returned to its entitlement.
 - [late-representation-loses-first-uploads](bugs/late-representation-loses-first-uploads.md): A representation that the MPD listed later lost its first uploads.
 - [late-requests-to-edges](bugs/late-requests-to-edges.md): Under severe faults, a player still skips some chunks for which it had not asked two edges in time. *Open.*
-- [late-short-period-is-omitted](bugs/late-short-period-is-omitted.md): A period of one segment from a late packager is never carried. *Open.*
+- [late-short-period-is-omitted](bugs/late-short-period-is-omitted.md): A period of one segment from a late packager is never carried.
 - [late-skip-report-disturbs-output](bugs/late-skip-report-disturbs-output.md): A skip that was reported after later chunks had played repeated audio in a ladder, and cost the browser its frames up to a keyframe.
 - [library-omits-video-silently](bugs/library-omits-video-silently.md): When a rendition stopped, the library omitted video without a callback.
 - [library-starts-threads](bugs/library-starts-threads.md): The library started threads, which crashed an application that unloaded it.
@@ -801,14 +862,14 @@ model testers and a code review made at that commit.
 - [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap.
 - [policed-viewer-keeps-skipping](bugs/policed-viewer-keeps-skipping.md): A viewer whose line became policed could stay on its rendition, and skip most chunks for over 30 s.
 - [policed-viewer-skips-before-switch](bugs/policed-viewer-skips-before-switch.md): A viewer whose line becomes policed can skip for up to about 3 s before it is lowered.
-- [polling-device-hides-cdn](bugs/polling-device-hides-cdn.md): One polling device hides the CDN from every other device of a home gateway. *Open.*
+- [polling-device-hides-cdn](bugs/polling-device-hides-cdn.md): One polling device hides the CDN from every other device of a home gateway.
 - [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raised the packing alarm.
 - [pulled-restart-replays-previous-run](bugs/pulled-restart-replays-previous-run.md): After a pulled packager's restart, viewers got the previous run's segments and parts.
 - [pushed-restart-serves-previous-run](bugs/pushed-restart-serves-previous-run.md): After a pushing packager's restart, viewers got the previous run's segments.
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
-- [reconnection-resets-recovery-period](bugs/reconnection-resets-recovery-period.md): A rendition returns after 2 s to a failing encoder that reconnects from a new port. *Open.*
+- [reconnection-resets-recovery-period](bugs/reconnection-resets-recovery-period.md): A rendition returns after 2 s to a failing encoder that reconnects from a new port.
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
 - [reference-filter-replaces-first-frame](bugs/reference-filter-replaces-first-frame.md): The reference filter could replace its first frame, and its fuzz property had been narrowed to allow that.
 - [rejoining-player-drops-newest-stripes](bugs/rejoining-player-drops-newest-stripes.md): A player that waited to rejoin dropped the newest stripes of its ended session, and skipped chunks that an edge had delivered.
@@ -840,7 +901,7 @@ model testers and a code review made at that commit.
 - [single-fog-node-causes-false-gaps](bugs/single-fog-node-causes-false-gaps.md): A player with one fog node logged gaps during a drain, although it played every chunk.
 - [skip-at-admission-names-wrong-track](bugs/skip-at-admission-names-wrong-track.md): A skip at the moment of admission was logged for the wrong track.
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
-- [slow-takeover-omits-long-segment](bugs/slow-takeover-omits-long-segment.md): With CMAF segments of 10 s or more, viewers can lose one if only the active origin loses its source. *Open.*
+- [slow-takeover-omits-long-segment](bugs/slow-takeover-omits-long-segment.md): With CMAF segments of 10 s or more, viewers can lose one if only the active origin loses its source.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
 - [stalled-audio-is-not-reported](bugs/stalled-audio-is-not-reported.md): A stalled audio playlist was not reported, and a correct advertisement break was.
 - [successor-omits-late-cmaf-input](bugs/successor-omits-late-cmaf-input.md): If a leader failed while it stored late CMAF input, the rest was lost, although the uploads had status 200.
@@ -855,10 +916,46 @@ model testers and a code review made at that commit.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
 - [uploads-escape-memory-limit](bugs/uploads-escape-memory-limit.md): Open uploads and playlists escaped the memory limit, and some confirmed uploads were dropped unread.
-- [video-after-audio-selects-backup](bugs/video-after-audio-selects-backup.md): After a restart, the backup is relayed for 11 s if the primary's video follows its audio. *Open.*
+- [video-after-audio-selects-backup](bugs/video-after-audio-selects-backup.md): After a restart, the backup is relayed for 11 s if the primary's video follows its audio.
 - [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue skips although its line carries the stream. *Open.*
 - [whole-files-look-like-a-stall](bugs/whole-files-look-like-a-stall.md): FFmpeg's low-latency files, which appear only when complete, looked like a stall after each segment.
 - [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame was omitted before a loss, and unaligned audio started inside a frame.
+- [cdn-downloads-congest-line](bugs/cdn-downloads-congest-line.md): On a line below twice the stream's rate, CDN downloads and skips sustained each other.
+- [cdn-feed-changes-pids](bugs/cdn-feed-changes-pids.md): A reader of `/stream.ts` stops at the CDN feed unless the encoder uses the PIDs from 256 on.
+- [cdn-feed-corrupts-after-discontinuity](bugs/cdn-feed-corrupts-after-discontinuity.md): A discontinuity on the CDN gives corrupt or repeated frames.
+- [cdn-feed-corrupts-open-gops](bugs/cdn-feed-corrupts-open-gops.md): The CDN feed of H.264 with open GOPs in fMP4 is corrupt.
+- [cdn-feed-ignores-ca-file](bugs/cdn-feed-ignores-ca-file.md): The CDN feed ignores `cdn_ca_file`.
+- [cdn-feed-plays-stale-playlist](bugs/cdn-feed-plays-stale-playlist.md): The CDN feed plays a playlist that has stopped, and reaches the backup only after 30 s.
+- [cdn-feed-reads-encrypted-playlist](bugs/cdn-feed-reads-encrypted-playlist.md): The CDN feed reads encrypted playlists.
+- [cdn-feed-selects-audio-only-variant](bugs/cdn-feed-selects-audio-only-variant.md): The CDN feed selects an audio-only variant.
+- [cdn-feed-selects-other-codec](bugs/cdn-feed-selects-other-codec.md): The CDN feed selects an HEVC variant for clients that play H.264.
+- [cdn-feed-wrong-audio-language](bugs/cdn-feed-wrong-audio-language.md): During the CDN feed, HLS clients get another audio language.
+- [cdn-rate-limit-blocks-requests](bugs/cdn-rate-limit-blocks-requests.md): `cdn_max_bitrate_kbps` blocked all other CDN requests, and failed a healthy CDN.
+- [cdn-url-hides-ts-paths](bugs/cdn-url-hides-ts-paths.md): With `cdn_url` in its file, a waiting MPEG-TS viewer got the CDN's 404 for `/stream.m3u8`.
+- [cmaf-page-stalls-with-whole-segments](bugs/cmaf-page-stalls-with-whole-segments.md): With whole segments the CMAF page stalled, and without a CDN it could show nothing.
+- [demo-status-lacks-cors](bugs/demo-status-lacks-cors.md): The status line of `make demo-cmaf` said "Loading." for ever.
+- [distant-narrow-line-oscillates](bugs/distant-narrow-line-oscillates.md): On a narrow line with a long round trip, a player keeps returning to a rendition that does not fit.
+- [encoder-without-video-listed-as-backup](bugs/encoder-without-video-listed-as-backup.md): `status` listed an encoder without video as a working backup.
+- [gateway-exception-ends-process](bugs/gateway-exception-ends-process.md): An exception while the gateway advanced a waiting request ended the process.
+- [https-source-reloads-ca-bundle](bugs/https-source-reloads-ca-bundle.md): An HTTPS source without keep-alive stopped the stream, because each connection parsed the CA bundle.
+- [library-outside-rollout-has-no-cdn](bugs/library-outside-rollout-has-no-cdn.md): An app on the library got no CMAF video outside the rollout, or if it started in an outage.
+- [loader-starves-first-downloads](bugs/loader-starves-first-downloads.md): On a line of 1.5 times the rate, a player with a loader stalled for good.
+- [loaders-break-earlier-players](bugs/loaders-break-earlier-players.md): With the loader, hls.js 1.5 and dash.js 4.7 showed no picture, not even from the CDN.
+- [match-plays-shared-manifest](bugs/match-plays-shared-manifest.md): A match without an entry in `cmaf.json` played another match from the CDN.
+- [node-reader-misses-redirect](bugs/node-reader-misses-redirect.md): A reader of the Node.js service that connected before the first answer of an edge never reached the CDN.
+- [node-service-breaks-frames-at-match-boundary](bugs/node-service-breaks-frames-at-match-boundary.md): The Node.js service output corrupt frames at each match boundary.
+- [paused-cmaf-page-stays-behind](bugs/paused-cmaf-page-stays-behind.md): After a pause, the CMAF page stayed behind the live position.
+- [player-spins-in-a-break](bugs/player-spins-in-a-break.md): Between matches, each player takes a whole core, and its joins stay unanswered
+- [playlist-goes-backwards](bugs/playlist-goes-backwards.md): A media playlist lost its last segment again at a change from the CDN to the store.
+- [poor-source-counts-as-missing-stripe](bugs/poor-source-counts-as-missing-stripe.md): In a cut, a player with 20 working stripes could step down.
+- [secret-path-reaches-other-hosts](bugs/secret-path-reaches-other-hosts.md): The secret path was inserted into manifests by text search, and reached other hosts.
+- [silent-cdn-stalls-loader](bugs/silent-cdn-stalls-loader.md): A silent CDN stopped a loader's picture for up to 6 s, although it had a backup.
+- [sliding-period-start-repeats-window](bugs/sliding-period-start-repeats-window.md): A sliding `Period@start` made the origin download the whole window again.
+- [srt-encoder-misses-origin-crash](bugs/srt-encoder-misses-origin-crash.md): After a crash of a lone origin, an SRT encoder sends to the dead connection for 5 s. *Open.*
+- [srt-fails-on-secondary-address](bugs/srt-fails-on-secondary-address.md): An SRT listener on a wildcard address did not answer on a secondary address.
+- [ts-segments-cause-false-interruption](bugs/ts-segments-cause-false-interruption.md): With an HLS source of MPEG-TS segments, the status reported an interruption while chunks played.
+- [unescaped-url-character-gets-400](bugs/unescaped-url-character-gets-400.md): The gateway answered a URL with `|`, `[` or `{` with status 400, even with a CDN.
+- [upload-lost-at-leader-is-not-stored](bugs/upload-lost-at-leader-is-not-stored.md): An upload that only the standbys had confirmed was not stored.
 
 ### Page and packager
 
@@ -874,8 +971,8 @@ model testers and a code review made at that commit.
 - [caption-outlasts-its-match](bugs/caption-outlasts-its-match.md): The last caption of a match stayed on screen in the next one.
 - [captions-mixed-with-other-services](bugs/captions-mixed-with-other-services.md): Captions contained the characters of other CEA-608 services.
 - [cue-copies-become-new-cues](bugs/cue-copies-become-new-cues.md): Copies of an SCTE-35 cue or an ID3 tag counted as new ones.
-- [edge-outage-in-break-disables-cdn](bugs/edge-outage-in-break-disables-cdn.md): If the edges fail between two matches, no open player uses the CDN in the next match. *Open.*
-- [end-match-cuts-cdn-video](bugs/end-match-cuts-cdn-video.md): `end-match` removes the CDN's video at once, so a page on the CDN misses the match's end. *Open.*
+- [edge-outage-in-break-disables-cdn](bugs/edge-outage-in-break-disables-cdn.md): If the edges fail between two matches, no open player uses the CDN in the next match.
+- [end-match-cuts-cdn-video](bugs/end-match-cuts-cdn-video.md): `end-match` removed the CDN's video at once, and a CMAF page never reported the end.
 - [ended-page-never-reloads-addresses](bugs/ended-page-never-reloads-addresses.md): A page between two matches never reloaded cluster.json.
 - [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): With a slow encoder, the HLS page showed a delay that was up to 1 s too high.
 - [firefox-never-retries-hls-download](bugs/firefox-never-retries-hls-download.md): In Firefox, one failed download of hls.js stopped the overflow permanently.
@@ -901,7 +998,7 @@ model testers and a code review made at that commit.
 - [open-gop-ends-replay](bugs/open-gop-ends-replay.md): With open GOPs, a replay in Chromium returned to the live position.
 - [open-gop-overflow-has-no-picture](bugs/open-gop-overflow-has-no-picture.md): With open GOPs, the overflow showed no picture in Chromium.
 - [open-gop-seek-discards-replay](bugs/open-gop-seek-discards-replay.md): With open GOPs, the Live button in Chromium discarded the last 60 s.
-- [origin-outage-uses-no-cdn](bugs/origin-outage-uses-no-cdn.md): While the origins are down and the edges answer, admitted MPEG-TS players never use the CDN. *Open.*
+- [origin-outage-uses-no-cdn](bugs/origin-outage-uses-no-cdn.md): While the origins are down and the edges answer, admitted MPEG-TS players never use the CDN.
 - [overflow-captions-garbled-at-switch](bugs/overflow-captions-garbled-at-switch.md): The overflow's captions had repeated characters at a rendition switch.
 - [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions.
 - [overflow-never-restarts](bugs/overflow-never-restarts.md): A waiting page never restarted the overflow after an ended playlist or a CDN outage.
@@ -943,6 +1040,14 @@ model testers and a code review made at that commit.
 - [unsupported-state-during-exclusion](bugs/unsupported-state-during-exclusion.md): The page said that the browser cannot play the match while it was leaving an undecodable rendition.
 - [websocket-resumes-late](bugs/websocket-resumes-late.md): A page on a WebSocket resumed late after an outage.
 - [websocket-uses-old-host-name](bugs/websocket-uses-old-host-name.md): A page on wss:// never reached a site whose host name had changed.
+- [cdn-fault-reported-as-full-service](bugs/cdn-fault-reported-as-full-service.md): Outside the rollout, a page blamed a full service for each fault of the CDN.
+- [ended-match-shows-other-picture](bugs/ended-match-shows-other-picture.md): A match without video showed the previous match's last picture.
+- [expired-overflow-url-hides-cdn](bugs/expired-overflow-url-hides-cdn.md): In an outage, clients were redirected to an expired or failing URL, and never to the next.
+- [next-match-plays-other-language](bugs/next-match-plays-other-language.md): After a change of match, the menu named one language and another played.
+- [outage-freezes-mpeg-ts-page](bugs/outage-freezes-mpeg-ts-page.md): When all edges failed, the MPEG-TS page showed no picture for 2.5 s or more.
+- [packager-audio-depends-on-start](bugs/packager-audio-depends-on-start.md): Packagers served different audio under one name if it had a time base of its own, or had stopped.
+- [page-controls-on-phones-and-televisions](bugs/page-controls-on-phones-and-televisions.md): Five faults of the page's controls.
+- [waiting-page-lacks-catalog](bugs/waiting-page-lacks-catalog.md): Outside the rollout, a page had no menus, and a CMAF link without `cmaf=1` had no video.
 
 ### Tests
 
@@ -967,6 +1072,8 @@ model testers and a code review made at that commit.
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.
 - [test-of-operator-figures-has-races](bugs/test-of-operator-figures-has-races.md): The test of the operator's five views failed on a busy machine.
 - [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
+- [checker-counts-chunks-between-accounts](bugs/checker-counts-chunks-between-accounts.md): The checker counted unlogged chunks between two accounts against `timeliness`
+- [checker-omits-secondary-stripes](bugs/checker-omits-secondary-stripes.md): The checker omitted secondary stripes from a fog node's load
 
 ## Reports of past runs
 
@@ -990,3 +1097,4 @@ model testers and a code review made at that commit.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
 - [audit-of-wrong-answers](reports/audit-of-wrong-answers.md): A non-author's audit of the fixes for wrong answers, with its reviews of the checker and the last runs on real processes.
 - [tests-after-0.4.0](reports/tests-after-0.4.0.md): What four testers ran on and after 0.4.0, what held, their leads, and the replaced tests.
+- [state-of-listed-bugs](reports/state-of-listed-bugs.md): Which listed bugs of the limits, clients and sources are fixed, stale, impossible or open.
