@@ -1092,6 +1092,7 @@ model testers and a code review made at that commit.
 - [last-test-review](reports/last-test-review.md): The third review of changed tests.
 - [final-test-review](reports/final-test-review.md): The fourth review of changed tests and checker rules.
 - [test-review-of-0.4.0](reports/test-review-of-0.4.0.md): The last changes of tests and checker rules in 0.4.0, and the content key across a restart.
+- [test-review-of-the-limits](reports/test-review-of-the-limits.md): Which tests, checker rules and promises became less strict after the work on match day.
 - [traces-of-10000-schedules](reports/traces-of-10000-schedules.md): What 10,000 schedules with controls broke, and the causes of their wrong answers.
 - [local-hosts](reports/local-hosts.md): The faults of separate machines, on one machine.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
