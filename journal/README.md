@@ -521,6 +521,9 @@ model testers and a code review made at that commit.
 - [skip-of-an-ended-session-names-another-track](bugs/skip-of-an-ended-session-names-another-track.md): A skip of an ended session was reported in the next session
 - [tcp-backlog-delays-the-skip-log](bugs/tcp-backlog-delays-the-skip-log.md): A player behind a long TCP queue logs a skip over 3 s late *Open.*
 - [udp-blocked-in-handshake-delays-join](bugs/udp-blocked-in-handshake-delays-join.md): If UDP is blocked after a player's first datagrams, its join takes 6.5 s.
+- [heavy-churn-carries-fewer-viewers](bugs/heavy-churn-carries-fewer-viewers.md): Under heavy churn, a full cluster carries about 0.7% fewer viewers. *Open.*
+- [misaligned-viewers-freeze-admission](bugs/misaligned-viewers-freeze-admission.md): Viewers below a misaligned rendition freeze the admission limit for 60 s. *Open.*
+- [small-edges-oscillate-after-a-shortage](bugs/small-edges-oscillate-after-a-shortage.md): On edges of three streams, viewers are restored and lowered in a loop after a shortage. *Open.*
 
 ### Access
 
@@ -603,6 +606,7 @@ model testers and a code review made at that commit.
 - [home-gateway-ignores-shorter-renewal](bugs/home-gateway-ignores-shorter-renewal.md): A home gateway confirmed a renewal that expires sooner than the first token, but ignored it.
 - [revoked-player-stays-on-cdn](bugs/revoked-player-stays-on-cdn.md): A player that is revoked while its stream has no chunks keeps playing from the CDN.
 - [suspended-player-misses-revocation](bugs/suspended-player-misses-revocation.md): A player that has left the stream serves a revoked account until its return. *Open.*
+- [replaced-secret-admits-revoked-account](bugs/replaced-secret-admits-revoked-account.md): After a replaced `cluster_secret`, a new site admits a revoked account if no origin has the revocation. *Open.*
 
 ### Operation
 
@@ -717,6 +721,8 @@ model testers and a code review made at that commit.
 - [tcp-viewers-exhaust-descriptors](bugs/tcp-viewers-exhaust-descriptors.md): TCP viewers took all descriptors of an edge.
 - [unannounced-site-passes-preflight](bugs/unannounced-site-passes-preflight.md): `preflight` passes with a site that homes do not know, and `drain` then closes the only edge that they know.
 - [unresolved-origin-stops-servers](bugs/unresolved-origin-stops-servers.md): No server started while the name of one of three origins had no address.
+- [rotation-refused-after-replaced-secret](bugs/rotation-refused-after-replaced-secret.md): After a replaced `cluster_secret`, no rotation works, and the attempt blocks every later `deploy`.
+- [switch-encoder-checks-only-first-track](bugs/switch-encoder-checks-only-first-track.md): `switch-encoder` exits with 0 although only the first rendition has switched. *Open.*
 
 ### Accounting
 
@@ -775,6 +781,7 @@ model testers and a code review made at that commit.
 - [outdated-copy-hides-credit](bugs/outdated-copy-hides-credit.md): A site that returned with an empty disk restored an outdated copy, which hid its later credit from the export.
 - [restore-credits-unknown-match](bugs/restore-credits-unknown-match.md): After a restore of the servers, running players signed their receipts for a match that no scheduler knew.
 - [reused-site-id-doubles-credit](bugs/reused-site-id-doubles-credit.md): Credit counts twice when a removed site's id returns with an empty disk.
+- [returning-site-blocks-export](bugs/returning-site-blocks-export.md): A returning site id makes `fleet export` report lost files, and can count credit twice. *Open.*
 
 ### Ingest and players
 
@@ -956,6 +963,8 @@ model testers and a code review made at that commit.
 - [ts-segments-cause-false-interruption](bugs/ts-segments-cause-false-interruption.md): With an HLS source of MPEG-TS segments, the status reported an interruption while chunks played.
 - [unescaped-url-character-gets-400](bugs/unescaped-url-character-gets-400.md): The gateway answered a URL with `|`, `[` or `{` with status 400, even with a CDN.
 - [upload-lost-at-leader-is-not-stored](bugs/upload-lost-at-leader-is-not-stored.md): An upload that only the standbys had confirmed was not stored.
+- [live-period-taken-for-prepared](bugs/live-period-taken-for-prepared.md): A live DASH period is taken for a prepared one, and all its segments come late.
+- [withdrawn-period-restarts-source](bugs/withdrawn-period-restarts-source.md): A shortened or cancelled advertisement period restarts a DASH source. *Open.*
 
 ### Page and packager
 

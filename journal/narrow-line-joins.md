@@ -42,13 +42,15 @@ A train passes the queue back to back, so it measures the whole line. The player
 | The changes above | 67 | 327 | 6 | 531 |
 | And a faster verdict during playback | 61 | 304 | 5 | 527 |
 | Instead, half the estimate after a wait of 35 ms behind other traffic | 31 | 151 | 2 | 466 |
-| The same from 20 ms (chosen) | 22 | 119 | 1 | 451 |
+| The same from 20 ms (chosen, and then reverted) | 22 | 119 | 1 | 451 |
 
 The faster verdict was our first guess. It comes 1.2 s after the join at best, and a more eager version broke `rendition_lowered` two to three times as often.
 `CrossTrafficMeter` decides before the first chunk, from the part of a status's queueing delay that the player's own packets do not explain.
 
 **Cost.** Such a viewer plays a lower rendition until its probes pass. On unshared lines with up to 10 ms of jitter, the mean rate fell from 577 to 568 kbps.
 A narrow line with over 20 ms of jitter can start a rendition or two too low.
+
+**Reverted.** That cost broke a promise: with 20 ms of jitter, `test_control_traffic_keeps_no_viewer_below_its_entitlement` failed on 12 of 12 seeds, and on none without the meter.
 
 With 80 browsers on 150 to 350 kbps and 20 ms of jitter, skips fell from 946 to 693, but switches rose from 10 to 47, and four viewers broke `rendition_lowered`.
 A threshold of 35 ms did not remove those violations.

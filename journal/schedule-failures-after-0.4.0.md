@@ -9,7 +9,7 @@ with faults around a match boundary. **The goal is missed**, and the shared mach
 ## Method
 
 Batches of unused seeds ran all the time, each on the newest build. Wrong answers were traced first, and then the most frequent rule. A trace
-lists the messages of one node around the violation. No limit or exception of the checker changed.
+lists the messages of one node around the violation. Two corrections of the checker widen exceptions; see [the review](reports/test-review-of-the-limits.md).
 
 ## Fixed
 
@@ -72,3 +72,6 @@ Six schedules that passed now fail, and moved to `known-bugs/`. [810133](bugs/tc
 
 That was at efe7b2cf. After the later changes for narrow lines, only a part of the schedules was run again. 810133, 9601637, 10087-seed-10, 100110147 and 100125897
 pass there without a fix, and are in `random/`. 15005837 also breaks `no_edge_asked`.
+
+After the last two changes of the player, three more moved to `known-bugs/`. 101401296 lost its fix. `lone-edge-slow-link` breaks `admitted_during_overload` on 2 of 10 seeds, and on 1 of 10 at `21c79a8d`.
+12000533 skips one decodable chunk in a browser, and is not traced. 15003853-seed-2 has 31 violations instead of 15, and fewer skips.

@@ -8,8 +8,7 @@ Status: open. Area: Delivery.
 5 to 7 s more, and the line did not carry both. With `silent_leave_fraction = 0`, all four schedules pass. The last two use TCP, where
 the simulator was too harsh: a real host resets the connection of a killed process. It now models that, so only UDP remains.
 
-**Fix.** It is partial. The successor [detects the other traffic](../narrow-line-joins.md#shared-lines) before its first chunk, and starts within half
-of the line. A line that cannot carry the lowest rendition beside the predecessor's still skips. The promises forbid a server to stop sending within 5 s of a player's silence, and the successor asks
-other servers than its predecessor did.
+**A failed attempt.** The successor [detected the other traffic](../narrow-line-joins.md#shared-lines), and started within half of the line. That lowered viewers on jittery lines, and was reverted.
+The promises forbid a server to stop sending within 5 s of a player's silence, and the successor asks other servers than its predecessor did.
 
-**Test.** `scenarios/random/random-101401296.toml` passes. No saved schedule shows the remaining cases.
+**Test.** `random-101401296` is expected to fail.

@@ -139,6 +139,20 @@ def test_later_origin_gets_the_sites_of_the_first_deployment(deployment):
     assert len(tomllib.loads(text)["sites"]) == 1
 
 
+def test_comment_of_a_replaced_secret_is_no_generation(tmp_path):
+    functions_path = Path(__file__).parents[2] / "src/apps/launcher/scripts/deploy-functions"
+    path = tmp_path / "cluster_secret"
+
+    def describe_keys(text):
+        path.write_text(text)
+        return run_command("sh", "-c", '. "$0"; describe_keys "$1"', functions_path, path).stdout
+
+    secret_line = f"{secrets.token_hex(32)}\n"
+    description = describe_keys(secret_line)
+    assert len(description.split()) == 2
+    assert describe_keys(f"{secret_line}# Replaces: {secrets.token_hex(32)}\n") == description
+
+
 def test_installed_files_are_readable_with_a_strict_umask(deployment):
     previous_umask = os.umask(0o077)
     try:

@@ -1,7 +1,6 @@
 """Simulates browsers on lines of 150 to 350 kbps, as in national-match-day.toml at a tenth."""
 
 import pytest
-from open_bugs import OpenBugError
 from processes import BUILD_DIRECTORY
 from test_bench import run_bench
 
@@ -92,12 +91,8 @@ def test_handshakes_with_fog_nodes_lower_no_browser(tmp_path):
     assert [item for item in violations if item["promise"] == "admission"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="docs/known-issues.md")
 def test_slow_lines_cost_no_more_joins_than_their_entitlements(tmp_path):
     """0.3.0 admitted 360 of the 370. The 15 slow viewers' entitlements add at most 13 streams."""
     scenario = BUILD_DIRECTORY.parent / "scenarios/ladder-blackout.toml"
     _, report = run_bench(tmp_path, scenario, "--mode", "sim", "--scale", 0.1)
-    admitted_count = report["players"]["admitted"]
-    assert admitted_count >= 343
-    if admitted_count < 360 - 13:
-        raise OpenBugError(f"{admitted_count} viewers were admitted")
+    assert report["players"]["admitted"] >= 360 - 13

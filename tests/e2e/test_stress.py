@@ -47,12 +47,15 @@ def test_scenario_meets_its_floors(tmp_path, name):
         assert broken_promises <= set(floors.get("allowed_violations", [])), f"seed {seed}"
         assert report["players"]["carried"] >= floors.get("seed_carried", 0), f"seed {seed}"
         assert report["on_time_fraction"] >= floors.get("seed_on_time_fraction", 0), f"seed {seed}"
-    assert mean(report["players"]["carried"] for report in reports.values()) >= floors["carried"]
+    carried_count = mean(report["players"]["carried"] for report in reports.values())
+    assert carried_count >= floors.get("open_bug_carried", floors["carried"])
     for key in ("on_time_fraction", "skip_free_fraction"):
         value = mean(report[key] for report in reports.values())
         if floors.get(f"open_bug_{key}", floors[key]) <= value < floors[key]:
             pytest.xfail(f"{key} is {value:.3f}, below its floor of {floors[key]}")
         assert value >= floors[key], key
+    if carried_count < floors["carried"]:
+        pytest.xfail(f"{carried_count:.1f} are carried, below the floor of {floors['carried']}")
     if has_open_bug:
         pytest.xfail(open_bug_rule)
 

@@ -35,9 +35,9 @@ void reserve_file_space(const std::filesystem::path& path, std::size_t size) {
 DiskReserve::DiskReserve(std::filesystem::path path, std::uintmax_t size)
     : path_(std::move(path)),
       target_size_(std::min(size, get_space(path_).capacity / capacity_divisor)) {
-  // A restored backup of the file may be sparse, so only its allocated part counts.
+  // A restored backup of the file may be sparse, so only its allocated blocks of 512 bytes count.
   if (struct stat status{}; stat(path_.c_str(), &status) == 0) {
-    size_ = static_cast<std::uintmax_t>(std::min(status.st_size, status.st_blocks * S_BLKSIZE));
+    size_ = static_cast<std::uintmax_t>(std::min(status.st_size, status.st_blocks * 512));
     std::ignore = truncate(path_.c_str(), static_cast<off_t>(size_));
   }
   refill_file();

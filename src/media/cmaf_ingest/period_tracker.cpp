@@ -1,6 +1,7 @@
 #include "media/cmaf_ingest/period_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/map_lookup.h"
 
@@ -81,16 +82,28 @@ void restore_period_starts(const std::vector<Period>& previous_periods,
 void PreparedPeriodDetector::add_periods(const std::vector<Period>& periods,
                                          Duration elapsed_time) {
   std::map<Duration, PeriodState> states;
+  bool has_earlier_growth = false;
   for (const Period& period : periods) {
     const PeriodState* previous = find_value(states_, period.start);
     const PeriodState previous_state = previous != nullptr ? *previous : PeriodState{};
     const bool has_predecessor = !states.empty() || !states_.empty();
     PeriodState& state = states[period.start];
-    state = {find_listed_duration(period), previous_state.is_prepared};
-    if (state.is_prepared || state.listed_duration <= previous_state.listed_duration) continue;
+    state = {find_listed_duration(period), previous_state.is_prepared,
+             previous_state.has_live_predecessor || has_earlier_growth};
+    if (state.listed_duration <= previous_state.listed_duration) continue;
+    has_earlier_growth = true;
+    const bool has_live_predecessor = std::exchange(state.has_live_predecessor, false);
     const Representation& video = period.videos.front();
     const Duration segment_duration = video.to_duration(video.get_max_duration());
     const Duration lead = period.start + state.listed_duration.value() - elapsed_time;
+    if (state.is_prepared) {
+      // A timeline that grows by single segments while no earlier one does is live.
+      state.is_prepared =
+          has_live_predecessor || !previous_state.listed_duration ||
+          *state.listed_duration > *previous_state.listed_duration + 2 * segment_duration;
+      if (!state.is_prepared) lead_ = std::max<Duration>(lead, 0s);
+      continue;
+    }
     // The first MPD may only show a clock that is ahead, and a later one a burst of the encoder.
     const bool is_future = has_predecessor && period.start > elapsed_time + lead_ + lead_tolerance;
     const bool is_first_listing =

@@ -26,6 +26,7 @@ class PreparedPeriodDetector {
   struct PeriodState {
     std::optional<Duration> listed_duration;
     bool is_prepared = false;
+    bool has_live_predecessor = false;  // An earlier period has grown since this one last did.
   };
 
   std::map<Duration, PeriodState> states_;  // By the period's start.

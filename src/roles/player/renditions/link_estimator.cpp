@@ -40,8 +40,6 @@ constexpr double min_own_queue_share = 0.6;
 // A browser hides its handshakes from the player. Four of them in a second take about this much.
 constexpr Bitrate max_handshake_rate{60'000};
 constexpr Duration catch_up_duration = 3s;
-constexpr Duration min_cross_traffic_delay = 20ms;
-constexpr double shared_line_ratio = 0.5;  // A probe raises it once the other traffic has ended.
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -83,13 +81,11 @@ bool has_bursts(const LinkSample& sample) {
 void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   meter_.add_packet(now, packet, size);
   if (rate_) queue_meter_.add_packet(now, size);
-  if (cross_traffic_) cross_traffic_->add_packet(now, size);
   if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
 }
 
 void LinkEstimator::add_control_packet(TimePoint now, std::size_t size) {
   meter_.add_control_packet(size);
-  if (cross_traffic_) cross_traffic_->add_packet(now, size);
   if (rate_) queue_meter_.add_packet(now, size);
 }
 
@@ -98,7 +94,6 @@ void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duratio
   // The first sample of a site may already include a deep queue.
   if (std::exchange(site_id_, site_id) != site_id) min_rtt_ = min_rtt + max_rtt_excess;
   min_rtt_ = std::max(std::min(min_rtt_, rtt), min_rtt);
-  if (cross_traffic_ && !is_edge_delayed) cross_traffic_->add_reply(now, rtt);
   queue_delay_ = rtt - min_rtt_;
   if (now - std::exchange(rtt_sample_time_, now) > rtt_sample_lifetime) queued_sample_count_ = 0;
   queued_sample_count_ = queue_delay_ > min_queue_delay ? queued_sample_count_ + 1 : 0;
@@ -144,7 +139,6 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
       set_state(now, State::monitoring);
     }
   }
-  if (cross_traffic_) check_cross_traffic(input);
   if (rate_ && state_ == State::monitoring && get_next_rate(input, *rate_) <= *rate_) rate_.reset();
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
@@ -164,16 +158,6 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   if (requests_.poll_interval > 0us)
     requests_.poll_interval = std::max(*requests_.poll_interval, get_min_poll_interval());
   return std::exchange(requests_, {});
-}
-
-// A train overtakes no other traffic, so it measures the whole line and not the player's share.
-void LinkEstimator::check_cross_traffic(const LinkInput& input) {
-  if (input.has_released || (is_measured() && !rate_)) return cross_traffic_.reset();
-  if (!rate_ || cross_traffic_->compute_max_delay(*rate_, min_rtt_) < min_cross_traffic_delay)
-    return;
-  const Bitrate lowest_fit_rate = get_wire_rate(input.renditions.back().planning_rate, fit_ratio);
-  rate_ = std::max(scale_rate(*rate_, shared_line_ratio), std::min(*rate_, lowest_fit_rate));
-  cross_traffic_.reset();
 }
 
 void LinkEstimator::limit_first_requests(TimePoint now, const LinkInput& input) {

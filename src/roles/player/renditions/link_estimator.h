@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "roles/player/renditions/cross_traffic_meter.h"
 #include "roles/player/renditions/link_meter.h"
 #include "roles/player/renditions/packet_train.h"
 #include "roles/player/renditions/queue_meter.h"
@@ -118,8 +117,6 @@ class LinkEstimator {
   // estimate if `sample` began then and `measured_rate` confirms it, and otherwise zero.
   [[nodiscard]] Bitrate get_retained_rate(const LinkSample& sample, Bitrate measured_rate) const;
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
-  // Lowers the first estimate if other traffic shares the line.
-  void check_cross_traffic(const LinkInput& input);
   // Lowers window_size_ before the first chunk has been released.
   void limit_first_requests(TimePoint now, const LinkInput& input);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
@@ -137,9 +134,8 @@ class LinkEstimator {
 
   const Settings* settings_;
   LinkMeter meter_;
-  QueueMeter queue_meter_;                                         // Runs only while rate_ is set.
-  std::optional<CrossTrafficMeter> cross_traffic_{std::in_place};  // Until the first chunk.
-  PacketTrains trains_;  // These three are since the last set_state.
+  QueueMeter queue_meter_;  // Runs only while rate_ is set.
+  PacketTrains trains_;     // These three are since the last set_state.
   TimePoint state_time_;
   std::uint64_t state_byte_count_ = 0;
   // The byte count of meter_ one round trip into State::padding, when the first padding arrives.

@@ -290,24 +290,6 @@ TEST(SlowLineTest, DistantViewerJoinsOnANarrowLineWithoutASkip) {
   }
 }
 
-// journal/bugs/predecessor-stream-congests-line.md
-TEST(SlowLineTest, SuccessorOfAKilledPlayerStartsWithinItsShareOfTheLine) {
-  for (const double mbps : {0.9, 1.05, 1.35}) {
-    SCOPED_TRACE(mbps);
-    SmallCluster cluster = make_low_ladder_cluster();
-    TestNode& predecessor = cluster.add_player(/*is_edge_only=*/true);
-    set_downlink(predecessor, mbps);
-    cluster.run_for(5300ms);
-    predecessor.is_frozen = true;
-    TestNode& player = cluster.add_player();
-    player.link_owner = &predecessor;
-    cluster.run_for(25s);
-    EXPECT_LT(player.renditions.front().first, predecessor.renditions.back().first);
-    EXPECT_EQ(player.renditions.back().first, predecessor.renditions.back().first);
-    expect_continuous_playback(player);
-  }
-}
-
 TEST(SlowLineTest, LineThatSlowedOnALowerRenditionIsMeasuredBeforeARaise) {
   for (const std::uint32_t fog_count : {0, 24}) {
     SCOPED_TRACE(fog_count);
