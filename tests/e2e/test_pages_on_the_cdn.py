@@ -39,8 +39,10 @@ def test_next_match_plays_the_language_of_the_menu(
         viewer.open_page(PAGE_QUERIES[input_format])
         viewer.wait_for_picture(320)
         wait_until(lambda: len(viewer.list_options("audio")) == 2, "both languages")
-        second_language = viewer.list_options("audio")[1]
-        viewer.choose_option("audio", second_language)
+        # The labels change if the page starts on the CDN, whose playlist may name no language.
+        viewer.execute_script("""const menu = document.getElementById("audio");
+            menu.selectedIndex = 1;
+            menu.dispatchEvent(new Event("change"))""")
         viewer.click_element("unmute")
         wait_for_tone(viewer, TONE_FREQUENCIES["German"])
         viewer.choose_option("match", "Second")
@@ -48,7 +50,9 @@ def test_next_match_plays_the_language_of_the_menu(
         assert viewer.get_text("title") == "Second"
         wait_for_tone(viewer, TONE_FREQUENCIES["German"])
         script = "return document.getElementById('audio').selectedOptions[0]?.text"
-        wait_until(lambda: viewer.execute_script(script) == second_language, second_language)
+        labels = ("Audio: German", "Audio: track 2")
+        wait_until(lambda: viewer.execute_script(script) in labels, "the second language")
+        wait_for_tone(viewer, TONE_FREQUENCIES["German"])
 
 
 def test_ended_match_shows_nothing_of_the_previous_one(internet: Internet) -> None:

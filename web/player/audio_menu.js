@@ -62,7 +62,9 @@ export class AudioMenu {
     menu.hidden = languages.length < 2;
     const { index, language } = this.#preference;
     const matchIndex = languages.findIndex((candidate) => candidate === language);
-    menu.selectedIndex = languages[index] === language ? index : Math.max(0, matchIndex);
+    // A track that was chosen without a language, as in some playlists of a CDN, has only its index.
+    const keepsIndex = languages[index] === language || (language === "" && index < languages.length);
+    menu.selectedIndex = keepsIndex ? index : Math.max(0, matchIndex);
     // Until the next match lists its tracks, they are presumed to have the previous order.
     if (languages.length > 0) this.#selectedIndex = menu.selectedIndex;
     this.#selectTrack(this.#selectedIndex);
