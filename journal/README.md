@@ -1057,6 +1057,7 @@ model testers and a code review made at that commit.
 - [packager-audio-depends-on-start](bugs/packager-audio-depends-on-start.md): Packagers served different audio under one name if it had a time base of its own, or had stopped.
 - [page-controls-on-phones-and-televisions](bugs/page-controls-on-phones-and-televisions.md): Five faults of the page's controls.
 - [waiting-page-lacks-catalog](bugs/waiting-page-lacks-catalog.md): Outside the rollout, a page had no menus, and a CMAF link without `cmaf=1` had no video.
+- [unlabelled-audio-choice-is-forgotten](bugs/unlabelled-audio-choice-is-forgotten.md): An audio track that was chosen without a language is forgotten once the languages are known.
 
 ### Tests
 

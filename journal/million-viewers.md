@@ -153,6 +153,35 @@ A trial in which 128,000 viewers joined within 4 s had 2,946 `fog_stripe_revoked
 - **The edges' input in that moment.** The violations follow from dropped requests and handshakes. Joins and second channels need a share of the input that repairs cannot take.
 - **The delay is 3.5 times the limit at the median.** A repair completes 28% of the chunks, and a bitrate peak queues 0.5 s on full fog nodes.
 
+## The third run
+
+The repeat's scenario and seed ran at `7325e2eb`, which has [the fix for regional cuts](regional-cut.md), on 62 machines of 8 cores. It was valid, with a lateness of 5.2 ms at p99. The build lacks the later changes of the player.
+
+| Figure | First run | Repeat | Third run |
+|---|---|---|---|
+| Wait for admission, p99 | 4.6 s | 1.2 s | 0.95 s |
+| Without a skip before the cut; at the end | 99.75; 99.68% | 99.99; 80.4% | 99.99; **94.1%** |
+| Carried at the minimum, of 1.2 million, and their share | 99.18%; 82% | 82.2%; 77% | 96.8%; 86% |
+| Lowered by the cut | A quarter | 46% | About 16%; all but 0.5% are back after 13 s |
+| Delay over the whole run: median; p99 | 0.46; 1.25 s | 0.37; 1.63 s | 0.56; 1.46 s |
+| Violations | 3 | 2,871 | 43 |
+
+**The fix removes two thirds of the skipping viewers, and all violations of `timeliness` and `skip`. It does not restore 0.4.0's 0.3%.** The 43 violations are of `admission`: 38 `rendition_lowered`, and five stopped or revoked stripes.
+None is traced. About 1.17 million viewers are carried before the cut.
+
+| Phase, ms | Half | 90% | 99% | Last | Limit: half; 99% | Why |
+|---|---|---|---|---|---|---|
+| A chunk reaches the fog nodes | 95 | 196 | 285 | 2,040 | | |
+| A player can decode it | 303 | 724 | 1,408 | 2,579 | 106; 271 | |
+| The player releases it | 558 | 1,204 | 1,454 | 2,579 | 106; 271 | The keyframe hold causes 37% of all delays, and repairs 57% of the slowest 1% |
+| A join is admitted | 391 | 753 | 951 | 12,287 | | Joins wait in the cut |
+| The whole run, real s | | | | 4,061 | 626 | The threads computed for 16%, and waited for 83% |
+
+In the cut, edges dropped at most 3,800 datagrams a second instead of 93,000, but schedulers dropped up to 272,000. That is the next lead.
+
+**The run cost 612 core-hours, twice the estimate.** Gateways held the clock for 2,699 s, four machines for three quarters of that. The trial of 45 s had not singled those out.
+We had planned to stop if second 20 took over 11 minutes, and went on although it took over 13, because a stopped run leaves no report. The harness should print which host holds the clock while it runs.
+
 ## Beyond
 
 **12 million were not run.** A viewer-second took 4.5 ms, so they need 730 core-hours of CPU time, and about 3,000 at this run's efficiency. We had 1,000. The same timeline, with a bitrate peak in the kickoff, shows this trend:

@@ -10,6 +10,6 @@ with a hold of 0.5 s they have released the keyframe before the loss is known. T
 
 **Fix.** [A longer hold from five sites on, and earlier offers](../regional-cut.md). The violations were [held stripes](held-stripes-expire-in-a-backlog.md),
 [dropped handshakes](overloaded-edge-drops-every-handshake.md) and [a needless step down](poor-source-counts-as-missing-stripe.md).
-The entry stays open, because six simulated sites still skip somewhat more than with 0.4.0, and the full size has not run again.
+The entry stays open, because 5.9% of the viewers still skip [at full size](../million-viewers.md#the-third-run), against 0.3% with 0.4.0.
 
 **Test.** `test_regional_cut_causes_few_skips`. `test_viewers_do_not_skip_if_their_site_loses_most_nodes_after_a_keyframe` has one site, and so the short hold, and is expected to fail.

@@ -68,7 +68,7 @@ Model-written, and model-labelled. The ids are those of the lists of bugs and fi
 
 | Bug | State | Evidence |
 |---|---|---|
-| regional-cut-at-full-size | attempted | Cause fixed in part: 6 sim sites 8.7 -> 2.9% skipping (0.4.0: 0.7%); not run at full size. journal/regional-cut.md, `test_regional_cut_causes_few_skips` |
+| regional-cut-at-full-size | attempted | Fixed in part: 5.9% skip at full size (0.4.0: 0.3%). journal/regional-cut.md, `test_regional_cut_causes_few_skips` |
 | direct_stripe_stopped in a cut | fixed | Cause from the code, not from a trace. `HoldsTheStripesOfALowRenditionForOneChunkAtMost` |
 | join_unanswered, no_second_edge_asked in an overload | attempted | Quota and cancelled handshakes; one browser join of 6.2 s remains in edge-stall 902. journal/bugs/overloaded-edge-drops-every-handshake.md |
 | rendition_lowered in a cut | attempted | One cause traced and fixed, no test; single cases remain. journal/bugs/poor-source-counts-as-missing-stripe.md |
@@ -126,7 +126,7 @@ Model-written, and model-labelled. The ids are those of the lists of bugs and fi
 | K82, K100, K103, K108, K110, K111, K112, K136 | open | no attempt |
 | K98 | attempted | journal/narrow-line-joins.md: distant skips 460 to 32; `random-narrow-line` still fails |
 | K99, K137 | see admission | See the previous table |
-| K101 | attempted | 77 to 22 of 800 sessions skip; `random-101401296` passed at 220fcf3d |
+| K101 | attempted | The fix lowered viewers on jittery lines, and was reverted; narrow-line-joins.md |
 | K102 | attempted | timeliness failures in 51 new mild slow-line schedules: 8 to 6; `random-15000500` still fails |
 | K104 | fixed | journal/bugs/jittery-join-skips-on-a-full-edge.md; 12 of 12 seeds skip nothing |
 
